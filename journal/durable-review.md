@@ -38,4 +38,11 @@ Reading the facts, and varying those models, found what no rewrite could:
 
 Handlers without `durable` had the same wrong proof in three forms: a stored match, a literal in each branch, and the stored status of a callee. Counting each write
 that only a miss reaches lost two proofs of 114 models, whose second write takes over an expired claim; a write to the same table is now exempt.
-Not covered: a callee that reports a repeat in a value and not in its status, and a `bookkeeping` call.
+
+That hazard knew only the match of a write, and a test from the user documents got four proofs past it: a read before the write in one activity, a lookup before the call,
+`on_duplicate` and a `bookkeeping` callee. It now has a definition: no answer that can differ because its own activity has run before may decide the result,
+by data or by a condition. A result that is stored by hand is still followed only from a match or a callee's status.
+
+A fifth looked alike, and had nothing to do with `durable`. A caller did its work if a returned *value* equalled its token, and the repeat returned another. The totals of recoverability
+record the status of an applied call, but no value, so a run without faults could have had that answer too. Adding values to the totals would change three engines. Instead, work
+that a callee's value decides now needs that callee's `result_replay`, as work that its status decides does.

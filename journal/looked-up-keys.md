@@ -67,7 +67,7 @@ directory. They ran on the models whose fault only an unknown shows, sampled by 
 In the 12, the call itself hid the fault: a query seemed to do work, or a missed update seemed to have a reaction.
 
 A call of a `none` external returns a new value each time, so resolving it is no case of the model: two shipments of one order would meet in one row of labels. A service's profile
-lacks its externals, and a dependency on them would repeat more work for an edit. So a keyless call stays unresolved if the operation inserts a row under its result.
+lacks its externals, and a dependency on them would repeat more work for an edit. So a keyless call stays unresolved if the operation inserts a row under its result, without `on_conflict`. Exempting every insert was a wrong guess: a test from the user documents found an inbox under a directory's answer proven.
 
 No labelled verdict changed, and half a generated company has 46 resolved operations before and after. Arithmetic on a stored value, such as `head.version + 1`, stays unresolved on purpose:
 it draws a new number, and resolving it would make each second append conflict.

@@ -4,10 +4,10 @@ After a crash between the two, the repeat gets another answer, which every attem
 attempts agree, but a caller never hears of the work.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from retrycheck.analysis.cell_accesses import get_assignments
-from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.reachability import collect_reached_steps
 from retrycheck.model.expressions import Binding, BindingMember, Expression, RowColumn
 from retrycheck.model.plain_forms import has_history
@@ -16,49 +16,113 @@ from retrycheck.model.steps import (
     Delete,
     Insert,
     Let,
+    Lock,
+    Lookup,
+    PrefixRead,
     Read,
     Return,
     Step,
+    Transaction,
     Write,
     get_expressions,
+    get_step_target,
+    iter_steps,
 )
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.slices.values import Hazard
 
 
-def iter_recorded_misses(_: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+def iter_recorded_misses(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
     footprint = profile.footprints[name]
-    for write in footprint.steps if footprint.is_request else ():
-        if not (isinstance(write, Write) and write.binding):
-            continue
-        flow = profile.get_data_flow(name)
-        if _can_miss_repeat(flow, write) and (
-            _can_return_rows(flow, _iter_stored_misses(flow, write))
-            or (_decides_result(flow, write) and has_history(name, profile.service.tables))
+    if not footprint.is_request:
+        return
+    sources = _list_recorded_sources(profile, name, profile.get_data_flow)
+    for step in footprint.steps:
+        is_stored = (
+            isinstance(step, Write)
+            and step.binding
+            and _can_miss_repeat(flow := profile.get_data_flow(name), step)
+            and _can_return_rows(flow, _iter_stored_misses(flow, step))
+        )
+        if is_stored or (
+            step in sources and _can_see_own_effect(relations, profile.get_data_flow(name), step)
         ):
-            reason = (
-                f"Its result depends on whether its write to {write.table} matched, which is "
-                "recorded only after that write commits. After a crash in between, the repeat "
-                "misses, and every attempt returns that. Store the result, or the identity of the "
-                "input, in the transaction of that write, and return what a read of it finds."
+            target = get_step_target(step)
+            remedy = (
+                "Store the result, or the identity of the input, in the transaction of that write, "
+                "and return what a read of it finds."
+                if isinstance(step, Write | Read | PrefixRead)
+                else "Return the same result for a repeat as for a first call."
             )
-            yield Hazard(name, "records_result", write.table, reason)
+            reason = (
+                f"Its result depends on whether {target} already had its effect, which is recorded "
+                "only after that effect. After a crash in between, the repeat finds it, and every "
+                f"attempt returns that. {remedy}"
+            )
+            yield Hazard(name, "records_result", target, reason)
 
 
 def iter_recorded_callees(profile: ServiceProfile, name: str) -> Iterator[str]:
-    """Yield each callee whose status, perhaps that of a repeat, `name` records and passes on."""
+    """Yield each callee whose result, perhaps that of a repeat, `name` records and passes on."""
+    if not profile.footprints[name].callees:
+        return
+    get_flow = profile.get_normal_profile().get_data_flow
+    flow, sources = get_flow(name), _list_recorded_sources(profile, name, get_flow)
+    for call in flow.steps:
+        if isinstance(call, Call) and call.calls_operation:
+            outcome = BindingMember(call.binding or "", "outcome")
+            writes = (step for step in flow.steps if isinstance(step, Write))
+            users = (write for write in writes if _depends_on_value(flow, write, outcome))
+            if call in sources or (not call.bookkeeping and _can_return_rows(flow, users)):
+                yield call.target
+
+
+def iter_deciding_callees(profile: ServiceProfile, name: str) -> Iterator[str]:
+    """Yield each callee of which a returned value decides whether `name` does some work.
+
+    A search relates work to the status of the call that was applied, but not to its values.
+    """
     if not profile.footprints[name].callees:
         return
     flow = profile.get_normal_profile().get_data_flow(name)
-    for call in flow.steps:
-        if isinstance(call, Call) and call.calls_operation and not call.bookkeeping:
-            outcome = BindingMember(call.binding or "", "outcome")
-            users = [step for step in flow.steps if _depends_on_value(flow, step, outcome)]
-            if _can_return_rows(flow, (step for step in users if isinstance(step, Write))) or (
-                Return in map(type, users) and has_history(name, profile.service.tables)
-            ):
-                yield call.target
+    for work in filter(is_marked_as_work, flow.steps):
+        for use in flow.collect_uses(flow.list_conditions(work)):
+            call = flow.steps[use.step_index]
+            is_callee = isinstance(call, Call) and call.calls_operation and not call.bookkeeping
+            if is_callee and use.member != "outcome":
+                yield get_step_target(call)
+
+
+def _list_recorded_sources(
+    profile: ServiceProfile, name: str, get_flow: Callable[[str], DataFlow]
+) -> list[Step]:
+    """Return the steps whose answers decide the result of `name`, if it is `durable`."""
+    if not has_history(name, profile.service.tables):
+        return []
+    flow = get_flow(name)
+    returns = (step for step in flow.steps if isinstance(step, Return))
+    return [source for step in returns for source in flow.list_dependencies(step)]
+
+
+def _can_see_own_effect(relations: Relations, flow: DataFlow, step: Step) -> bool:
+    """Tell whether the answer of `step` can differ because its activity has run before."""
+    if isinstance(step, Write):
+        return _can_miss_repeat(flow, step)
+    if isinstance(step, Call):
+        return not step.calls_operation and bool(relations.externals[step.target].on_duplicate)
+    if not isinstance(step, Read | PrefixRead | Lookup):
+        return False
+    blocks = (list(iter_steps(s.steps)) for s in flow.steps if isinstance(s, Transaction | Lock))
+    activity = next((block for block in blocks if step in block), ())
+    return any(
+        isinstance(other, Write | Call)
+        and other.index > step.index
+        and get_step_target(other) == get_step_target(step)
+        for other in activity
+    )
 
 
 def _depends_on_value(flow: DataFlow, step: Step, value: Expression) -> bool:
@@ -70,10 +134,6 @@ def _can_miss_repeat(flow: DataFlow, write: Write) -> bool:
         return True
     tested = flow.iter_nodes([write.where] if write.where else [])
     return not set(map(RowColumn, get_assignments(write))).isdisjoint(tested)
-
-
-def _decides_result(flow: DataFlow, write: Write) -> bool:
-    return any(isinstance(step, Return) and flow.depends_on(step, write) for step in flow.steps)
 
 
 def _iter_stored_misses(flow: DataFlow, write: Write) -> Iterator[Write]:

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from retrycheck.analysis.footprints import Channel, can_reach_end, get_input_channel
 from retrycheck.analysis.locks import describe_lock, needs_lock
 from retrycheck.analysis.value_sets import NO_VALUE, NULL_VALUE, ResultField, ValueSet
-from retrycheck.lints.recorded_misses import iter_recorded_callees
+from retrycheck.lints.recorded_misses import iter_deciding_callees, iter_recorded_callees
 from retrycheck.model.declarations import Message, Operation
 from retrycheck.model.expressions import Constant, Expression, Fresh, InputField
 from retrycheck.model.lists import get_list_type
@@ -69,8 +69,10 @@ class StaticPremises:
                 premises.add(get_premise(hazard.kind, channel, hazard.target, goal.operation))
                 for name in () if hazard.reason else hazard.obligations:
                     premises.add(get_premise("meets_intent", channel, name, goal.operation))
-        if goal.property == "result_replay":
-            callees = iter_recorded_callees(self._profile, goal.operation)
+        if goal.property in ("result_replay", "recoverability"):
+            is_replay = goal.property == "result_replay"
+            iter_callees = iter_recorded_callees if is_replay else iter_deciding_callees
+            callees = iter_callees(self._profile, goal.operation)
             premises.update(get_premise("result_replay", Channel(n, False)) for n in callees)
         if goal.property == "recoverability":
             premises.update(p for p in self._context.merged_sends if p.subject == goal.operation)

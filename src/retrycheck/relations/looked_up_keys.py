@@ -124,12 +124,12 @@ def _list_result_sources(
     """Return the expressions of which the result of `step` can be a one-to-one function.
 
     An external without a key can also return a new value for each call. It is taken to, if that
-    value names a new row.
+    value names the row of an insert that expects no conflict.
     """
     if isinstance(step, Lookup) or (step.key and not step.bookkeeping):
         return step.key
     inserts = (s for s in iter_steps(operation.steps) if isinstance(s, Insert))
-    parts = (resolve_alias(part) for insert in inserts for part in insert.key)
+    parts = (resolve_alias(part) for s in inserts if s.on_conflict == "fail" for part in s.key)
     names_new_row = any(isinstance(p, BindingMember) and p.binding == step.binding for p in parts)
     if names_new_row and not (step.bookkeeping or step.calls_operation):
         return ()

@@ -1,0 +1,34 @@
+# The workflow records the answer to a repeat, so the caller skips its call.
+# expect w.run/recoverability: not_proven
+externals:
+  carrier: {idempotency: by_key, once_per: o}
+  psp: {idempotency: by_key, once_per: o, on_duplicate: dup}
+services:
+  i:
+    operations:
+      pay:
+        request:
+          fields: {o: string}
+          identity: [o]
+        durable: true
+        steps:
+        - {call: psp, key: input.o, as: r}
+        - let: {s: r.outcome}
+        - if: s != ok
+          then: {return: again}
+  w:
+    operations:
+      run:
+        request:
+          fields: {o: string}
+          identity: [o]
+        steps:
+        - call: i.pay
+          values: {o: input.o}
+          as: h
+        - if: h.outcome in (ok,)
+          then: {call: carrier, key: input.o}
+runtime:
+  operations:
+    i.pay: {routing: round_robin}
+    w.run: {routing: round_robin}
