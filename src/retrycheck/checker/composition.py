@@ -39,13 +39,33 @@ _NO_FURTHER_FINDING = LocalResult("proven", "search", "It has no other condition
 
 
 def check_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
+    result = _check_within_bound(slice_, search)
+    is_open = not result.findings and (result.verdict == "proven" or result.cause == "low_bounds")
+    return (is_open and _find_further_violation(slice_, search)) or result
+
+
+def _find_further_violation(slice_: Slice, search: LayeredSearch) -> LocalResult | None:
+    """Search `further_root_lists` within low limits."""
+    composition = slice_.composition
+    assert composition is not None
+    if not (lists := composition.further_root_lists) or composition.is_abstract:
+        return None
+    longer = edit_composition(slice_, root_lists=lists, abstraction=None)
+    trial = search.create_trial_search()
+    if trial.run_search(_remove_table_invariants(longer), "may").find_violation() is None:
+        return None
+    result = _search_composition(longer, trial)
+    return result if result.findings else None
+
+
+def _check_within_bound(slice_: Slice, search: LayeredSearch) -> LocalResult:
     """Search on after a finding only while `accept` covers it."""
     assert slice_.composition is not None
     findings, accepted_kinds = list[Finding](), slice_.composition.accepted_kinds
     abstraction, is_abstract = slice_.composition.abstraction, slice_.composition.is_abstract
     slice_ = edit_composition(slice_, abstraction=None)
     if abstraction is not None:
-        result = check_composition(abstraction, search)
+        result = _check_within_bound(abstraction, search)
         if result.verdict == "proven":
             return result
     try:

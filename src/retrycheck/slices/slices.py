@@ -75,6 +75,7 @@ class Composition(Value, frozen=True):
     cases. With `is_abstract`, this slice is such a one, so a violation is no finding. With
     `has_free_failures`, its attempts can fail anywhere, so its states need not be finite.
     `input_bound` is the number of roots in the longest list, without those that set up rows.
+    `further_root_lists` exceed it. A violation in one counts, but a proof need not cover them.
     """
 
     table: str
@@ -92,10 +93,12 @@ class Composition(Value, frozen=True):
     is_abstract: bool = False
     has_free_failures: bool = False
     input_bound: int = Bounds().inputs
+    further_root_lists: tuple[RootList, ...] = ()
 
     def find_fault_limit(self, operations: Sequence[str]) -> int | None:
         """Return `None` if no list has the roots `operations`."""
-        matches = (item for item in self.root_lists if item.operations == tuple(operations))
+        lists = (*self.root_lists, *self.further_root_lists)
+        matches = (item for item in lists if item.operations == tuple(operations))
         return max((item.fault_limit for item in matches), default=None)
 
 

@@ -1,5 +1,7 @@
 """Builds the slice of a cut, with the bound that its counters need (docs/flows.md)."""
 
+from msgspec.structs import replace
+
 from retrycheck.model.intent import DEFAULT_FAULT_BOUND
 from retrycheck.planner.intent.composition import build_composed_slice, lower_operation
 from retrycheck.planner.intent.cuts import Counts, Cut
@@ -7,6 +9,7 @@ from retrycheck.planner.intent.endless_waits import iter_endless_waits
 from retrycheck.planner.intent.needed_bounds import (
     MAX_RAISED_INPUT_BOUND,
     count_needed_roots,
+    count_summed_roots,
     find_stored_limits,
 )
 from retrycheck.planner.intent.returned_identifiers import call_generator
@@ -75,6 +78,15 @@ def build_searched_slice(
     )
     slice_ = build_composed_slice(view, goal, operations, counts, roots.lists)
     slice_ = edit_composition(slice_, input_bound=bounds.input_count)
+    if (summed_count := count_summed_roots(counts)) > bounds.input_count:
+        longer = list_root_lists(
+            operations, draft.tables, root_names, RootBounds(summed_count, 0, 0)
+        )
+        known = {item.operations for item in roots.lists}
+        further = tuple(item for item in longer.lists if item.operations not in known)
+        length = max(len(item.operations) for item in (*roots.lists, *further))
+        slice_ = replace(slice_, bounds=replace(slice_.bounds, inputs=length))
+        slice_ = edit_composition(slice_, further_root_lists=further)
     return edit_composition(slice_, has_later_rows=has_later_rows, obstacle=obstacle), cut
 
 
