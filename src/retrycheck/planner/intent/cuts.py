@@ -22,7 +22,7 @@ from retrycheck.model.steps import (
 from retrycheck.planner.intent.data_conditions import abstract_conditions, is_wide
 from retrycheck.planner.intent.demands import PRESENCE, Demands
 from retrycheck.planner.intent.free_failures import add_failures, handles_errors
-from retrycheck.planner.intent.null_values import NullAnalysis, NullLocation
+from retrycheck.planner.intent.null_values import NullLocation
 from retrycheck.planner.intent.roots import find_roots
 from retrycheck.planner.intent.shared_quantities import abstract_quantities
 from retrycheck.planner.intent.shared_rows import abstract_shared_rows
@@ -180,7 +180,7 @@ class _ModelCutter:
 
     def _cut_operation(self, name: str) -> None:
         plan, operation, demands = self._view.get_plan(name), self._visited[name], self._demands
-        failing_steps = NullAnalysis(plan.profile, name, self._nulls).failing_steps
+        failing_steps = self._view.spread_nulls(name, self._nulls)
         self._cuts[name] = cut = StepCut(
             plan.profile,
             operation,
@@ -235,7 +235,7 @@ class _ModelCutter:
             yield from self._view.list_senders(own.input_channel)
         for other, footprint in profile.footprints.items():
             if is_writer := not footprint.written_tables.isdisjoint(own.accessed_tables):
-                NullAnalysis(profile, other, self._nulls)  # It can store a `null` for `name`.
+                self._view.spread_nulls(other, self._nulls)  # It can store a `null` for `name`.
             if is_writer or footprint.locks & own.locks or footprint.externals & own.externals:
                 yield other
         for target in sorted(cut.shared_targets):

@@ -1,6 +1,7 @@
 """Finds the steps that can fail on a `null`, and the fields and columns that can get one."""
 
 from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 from retrycheck.analysis.footprints import (
     Channel,
@@ -45,18 +46,38 @@ def is_arithmetic(node: Expression) -> bool:
     return isinstance(node, Unary | Binary) and node.operator in ("+", "-")
 
 
-class NullAnalysis:
-    """Adds to `locations` where the operation can send or store `null`, given those it has.
+class NullResult(NamedTuple):
+    """`failing_steps` can compute with `null`, or insert under it. `outputs` can get `null`.
 
-    `failing_steps` has the indexes of the steps that can compute with `null`, or insert under it.
+    That holds for any set of locations that has `present` and lacks `absent`.
     """
 
+    failing_steps: set[int]
+    outputs: set[NullLocation]
+    present: set[NullLocation]
+    absent: set[NullLocation]
+
+    def is_valid_for(self, locations: set[NullLocation]) -> bool:
+        return self.present <= locations and self.absent.isdisjoint(locations)
+
+
+def analyze_nulls(profile: ServiceProfile, name: str, locations: set[NullLocation]) -> NullResult:
+    """`locations` can hold `null`. The caller must repeat this once it has added the outputs."""
+    return _NullAnalysis(profile, name, locations).result
+
+
+class _NullAnalysis:
     def __init__(self, profile: ServiceProfile, name: str, locations: set[NullLocation]) -> None:
         self._profile, self._locations = profile, locations
         self._operation = profile.service.operations[name]
         self._steps = profile.footprints[name].steps
-        self.failing_steps: set[int] = set()
+        self.result = NullResult(set(), set(), set(), set())
         self._visit_block(self._operation.steps, frozenset())
+
+    def _has_location(self, location: NullLocation) -> bool:
+        is_present = location in self._locations
+        (self.result.present if is_present else self.result.absent).add(location)
+        return is_present
 
     def _visit_block(self, steps: tuple[Step, ...], known: _Known) -> _Known:
         for step in steps:
@@ -73,7 +94,7 @@ class NullAnalysis:
             return known
         self._note_failure(step, _iter_operands(get_expressions(step)), known)
         self._note_failure(step, step.key if isinstance(step, Insert) else (), known)
-        self._locations.update(
+        self.result.outputs.update(
             location
             for location, value in self._iter_outputs(step)
             if self._can_be_null(value, table, known)
@@ -94,7 +115,7 @@ class NullAnalysis:
 
     def _note_failure(self, step: Step, operands: Iterable[Expression], known: _Known) -> None:
         if any(self._can_be_null(item, getattr(step, "table", ""), known) for item in operands):
-            self.failing_steps.add(step.index)
+            self.result.failing_steps.add(step.index)
 
     def _iter_outputs(self, step: Step) -> Iterator[tuple[NullLocation, Expression]]:
         service = self._profile.service
@@ -126,7 +147,7 @@ class NullAnalysis:
             case InputField(name) if self._operation.poll is not None:
                 return self._is_nullable_column(self._operation.poll.table, name)
             case InputField(name):
-                is_sent = (get_input_channel(self._operation), name) in self._locations
+                is_sent = self._has_location((get_input_channel(self._operation), name))
                 return is_sent or name in self._profile.collect_nullable_fields(
                     self._operation.name
                 )
@@ -152,7 +173,7 @@ class NullAnalysis:
             type_.optional
             or None in (*type_.literals, *table.initial_values.get(name, ()))
             or (table_name, name) in self._profile.null_tested_columns
-            or (service.name, table_name, name) in self._locations
+            or self._has_location((service.name, table_name, name))
         )
 
 

@@ -12,6 +12,7 @@ from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Binding, Constant, Expression, Fresh, InputField
 from retrycheck.model.intent import NO_COUNTS, Count, OperationCounts
 from retrycheck.model.steps import Call, Step, get_expressions, get_step_target, map_iterations
+from retrycheck.planner.intent.null_values import NullResult
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.intent import IntentStep
 from retrycheck.schema.steps import NamedDigest
@@ -43,6 +44,8 @@ class ServiceSteps:
         self.sends: tuple[Channel, ...] = tuple(profile.senders)
         self.calls: dict[str, list[ExternalCall]] = defaultdict(list)
         self.counted: dict[str, list[IntentStep]] = defaultdict(list)
+        # The latest result for each operation.
+        self.null_results: dict[str, NullResult] = {}
         for name, operation in profile.service.operations.items():
             counts = profile.service.counts.get(name, NO_COUNTS)
             if counts.counts or profile.footprints[name].externals:

@@ -3,6 +3,7 @@
 from collections.abc import Hashable, Mapping
 
 from retrycheck.analysis.footprints import Channel
+from retrycheck.planner.intent.null_values import NullLocation, analyze_nulls
 from retrycheck.planner.intent.steps import ExternalCall, ServiceSteps
 from retrycheck.planner.planner import RunPlan, ServicePlan
 from retrycheck.relations.profiles import ServiceProfile
@@ -45,6 +46,14 @@ class RunView:
 
     def get_profile(self, name: str) -> ServiceProfile:
         return self.get_plan(name).profile
+
+    def spread_nulls(self, name: str, locations: set[NullLocation]) -> set[int]:
+        """Add where the operation can put `null` to `locations`, and return its failing steps."""
+        profile, results = self.get_profile(name), self._steps[get_service_name(name)].null_results
+        if name not in results or not results[name].is_valid_for(locations):
+            results[name] = analyze_nulls(profile, name, locations)
+        locations.update(results[name].outputs)
+        return results[name].failing_steps
 
     def list_senders(self, channel: Channel) -> list[str]:
         services = self.list_sending_services(channel)
