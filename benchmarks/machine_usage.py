@@ -17,10 +17,10 @@ ROLES = (
     "renderer",
     "tls_relay",
     "overload",
+    " server ",
     "postgres",
     "etcd",
     "patroni",
-    " server ",
     "worker",
 )
 

@@ -16,6 +16,15 @@ _MAX_PROCESS_COUNT = 8
 _MAX_FILLING_COUNT = 16
 
 
+_is_forking_enabled = True
+
+
+def disable_parallel_maps() -> None:
+    """Make this process and its forks compute each map themselves, unless it `must_fork`."""
+    global _is_forking_enabled
+    _is_forking_enabled = False
+
+
 def count_usable_cores() -> int:
     core_count, quota = len(list_allowed_cores()), find_cpu_quota()
     return min(core_count, quota.core_count) if quota else core_count
@@ -49,6 +58,7 @@ def poll_forks(
     process would compute them, unless `must_fork`.
     """
     process_count = min(core_count or count_usable_cores(), max_process_count, count)
+    process_count = process_count if _is_forking_enabled else min(process_count, 1)
     parent_pid, pids = os.getpid(), list[int]()
     # The indexes whose results each connection has yet to deliver.
     pending: dict[Connection, Iterator[int]] = {}

@@ -68,6 +68,9 @@ class CheckRelay:
     def has_checks(self) -> bool:
         return bool(self._streams)
 
+    def count_streams(self) -> int:
+        return len(self._streams)
+
     def handle_notification(self, notification: CheckNotification) -> None:
         match notification:
             case _SubmitChecks(stream_id, submitter, frame):

@@ -101,6 +101,10 @@ class Planner:
     def count_running_checks(self) -> int:
         return sum(progress.running_count for progress in self.progress.values())
 
+    def count_computing_runs(self) -> int:
+        """Count the runs that wait for no check. Each opens a stream while it has any."""
+        return len(self.progress) - self._relay.count_streams()
+
     def get_memory_bytes(self) -> int:
         with contextlib.suppress(psutil.NoSuchProcess):
             return int(self._process.memory_info().rss)

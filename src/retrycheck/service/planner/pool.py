@@ -25,7 +25,7 @@ from retrycheck.service.planner.handle import Planner, start_planner
 from retrycheck.service.planner.memory import measure_free_fraction
 from retrycheck.service.planner.messages import PreloadModel
 from retrycheck.service.planner.sizes import is_cold, is_edit_of
-from retrycheck.service.planner.slots import EXCLUSIVE_SECONDS, Assignment, PlannerCall, Slot
+from retrycheck.service.planner.slots import Assignment, PlannerCall, Slot
 from retrycheck.service.planner.wide_runs import WideRuns
 from retrycheck.service.storage.runs import StoredModel
 from retrycheck.service.tasks import TaskSet
@@ -128,6 +128,7 @@ class PlannerPool:
                 if is_wide:
                     slot.planner.lower_priority()
                 assignment = Assignment(slot, call)
+            resources.callback(self._assign_planners)
             resources.callback(assignment.close)
             yield assignment
 
@@ -195,7 +196,7 @@ class PlannerPool:
                 suitable = slots
             free = [slot for slot in suitable if slot.can_start_call(call)]
             if self._count_planning_slots() >= self.planner_count:
-                free = [slot for slot in free if slot.planning]
+                free = [slot for slot in free if slot.planning or slot.is_computing]
             if free and not future.done():
                 # Planners take turns, so that none falls far behind the main branch.
                 slot = min(
@@ -212,7 +213,7 @@ class PlannerPool:
                 future.set_result(Assignment(slot, call, self._assign_planners))
 
     def _count_planning_slots(self) -> int:
-        return sum(bool(slot.planning) for slot in self._slots)
+        return sum(bool(slot.planning) or slot.is_computing for slot in self._slots)
 
     async def _add_spare_planner(self) -> None:
         if (
@@ -231,7 +232,7 @@ class PlannerPool:
         for slot in list(self._slots) if base else ():
             for wide in slot.planning if slot.planner.is_alive and not slot.is_loading_cold else ():
                 call = wide.call
-                if not (base and call.restart and wide.start_time + EXCLUSIVE_SECONDS <= now):
+                if not (base and call.restart and wide.start_time + slot.exclusive_seconds <= now):
                     continue
                 if now < call.end_time and is_edit_of(call.manifest, base.manifest):
                     self._slots.remove(slot)
@@ -284,8 +285,9 @@ class PlannerPool:
         seconds = time.monotonic() - start_time
         pause_seconds = max(_TEMPLATE_PAUSE_FACTOR * seconds, _MIN_TEMPLATE_PAUSE_SECONDS)
         self._next_base_time = time.monotonic() + pause_seconds
+        is_wide = seconds > template.exclusive_seconds
         # Each planner would otherwise plan the same wide change, or keep the old template's memory.
-        is_outdated = self._template is not template and (is_bloated or seconds > EXCLUSIVE_SECONDS)
+        is_outdated = self._template is not template and (is_bloated or is_wide)
         for slot in list(self._slots) if is_outdated else ():
             await self._replace_slot(slot)
 

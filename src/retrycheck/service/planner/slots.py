@@ -11,6 +11,8 @@ from retrycheck.service.planner.sizes import is_cold
 
 # A call that has planned for this long is wide, or else takes turns with other submitters' calls.
 EXCLUSIVE_SECONDS = 2.0
+# A fork costs time in proportion to its memory, so a larger planner is exclusive for longer.
+_EXCLUSIVE_SECONDS_PER_GIB = 2.0
 
 # A planner that has not answered for this long is evaluating or rendering a wide edit.
 _STALL_SECONDS = 0.25
@@ -51,6 +53,15 @@ class Slot:
         return [each for each in self.assignments if each.is_planning]
 
     @property
+    def exclusive_seconds(self) -> float:
+        return max(EXCLUSIVE_SECONDS, _EXCLUSIVE_SECONDS_PER_GIB * self.warm_memory_bytes / 2**30)
+
+    @property
+    def is_computing(self) -> bool:
+        """Whether a planned run needs the process, as for its report, and waits for no check."""
+        return self.planner.count_computing_runs() > len(self.planning)
+
+    @property
     def has_large_run(self) -> bool:
         """Each evaluation of such a run holds the planner for longer than a small run takes."""
         return self.planner.count_running_checks() >= _LARGE_RUN_CHECK_COUNT
@@ -64,8 +75,12 @@ class Slot:
         now = time.monotonic()
         if self.is_loading_cold or self.planner.get_stalled_seconds() >= _STALL_SECONDS:
             return False
+        if self.is_computing and any(
+            now - each.start_time < self.exclusive_seconds for each in self.assignments
+        ):
+            return False
         return all(
-            now - each.start_time >= EXCLUSIVE_SECONDS
+            now - each.start_time >= self.exclusive_seconds
             and (each.call.submitter != call.submitter or each.call.end_time > now >= call.end_time)
             for each in self.planning
         )
