@@ -10,6 +10,7 @@ import pytest
 
 from retrycheck.cluster.messages import encode_raw
 from retrycheck.cluster.pool import WorkerPool
+from retrycheck.service.peer_checks import PeerChecks
 from retrycheck.service.planner import checks
 from retrycheck.service.planner.backend import PlannerBackend
 from retrycheck.service.planner.channel import CallError, open_channel
@@ -58,7 +59,7 @@ class Link:
     def __init__(self):
         self.pending_keys, self.server_streams = set(), []
         self.to_server, self.to_planner = NotificationQueue(), NotificationQueue()
-        self.relay = CheckRelay(self.to_planner, self)
+        self.relay = CheckRelay(self.to_planner, self, PeerChecks(self))
         self.workers = RemoteWorkers(self.to_server)
         self.stream = RemoteExecutor(self.workers, "alice").open_stream(self.receive_results)
 

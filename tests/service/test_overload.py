@@ -216,6 +216,18 @@ def test_queue_holds_what_all_servers_end_in_half_a_minute(rate, expected_capaci
     assert monitor.get_queue_limit(2000) == (expected_capacity, 2 * rate, 2000)
 
 
+def test_queue_of_a_slow_cluster_stays_short_after_it_was_saturated():
+    identity, capacities = ServerIdentity("first", "first", "version"), {}
+    monitor = peers.PeerMonitor(identity)
+    for second in range(300):
+        activity = ServerActivity(1, ended_run_count=min(second, 30))
+        monitor.observe_servers([ServerRecord(identity, second, activity)], second)
+        if 20 <= second < 40:
+            monitor.record_saturation()
+        capacities[second] = monitor.get_queue_limit(2000).capacity
+    assert [capacities[second] for second in (19, 20, 100, 299)] == [200, 60, 60, 200]
+
+
 def test_log_drops_the_repeats_of_a_warning_and_counts_them(monkeypatch):
     repeat_filter = logs.RepeatFilter()
 

@@ -425,6 +425,22 @@ def test_edits_of_a_second_large_model_go_to_the_planner_that_has_it(sqlite_depl
     assert max(map(pids.count, pids)) >= PLANNER_COUNT
 
 
+def test_template_takes_the_memos_of_a_planner_that_has_planned_runs(sqlite_deployment, tmp_path):
+    prelude = "pool._MIN_PROMOTED_SECONDS, pool._MIN_TEMPLATE_PAUSE_SECONDS = 1e-6, 0\n"
+    server = LoggedServer(sqlite_deployment, tmp_path / "first").start(prelude)
+    sqlite_deployment.start_workers(server.node)
+    client = server.client
+    assert_proven(client, base_id := client.submit_run(create_large_files()).id)
+    _, (template, *_) = server.wait_for_forks()
+    load_count = len(server.list_loads())
+    assert_proven(client, client.submit_run(create_large_files(), base=base_id).id)
+    (successor, *_) = wait_until(
+        lambda: template not in (found := server.list_planners()) and found
+    )
+    (_, edit_load_count), *later_loads = server.list_loads()[load_count:]
+    assert dict(later_loads)[successor.pid] > edit_load_count
+
+
 def test_model_of_few_large_files_is_loaded_once(sqlite_deployment, tmp_path):
     server = LoggedServer(sqlite_deployment, tmp_path / "first").start()
     sqlite_deployment.start_workers(server.node)
@@ -444,7 +460,9 @@ def test_fork_does_not_wait_for_the_checks_of_its_source(deployment, server):
     deployment.start_workers(server.node)
     run_ids = [server.client.submit_run(files, deadline_seconds=100 + i).id for i in range(3)]
     assert_proven(server.client, wait_until(lambda: find_ended_run(server.client, run_ids)))
-    source.kill()
+    # The server kills a planner that has been stopped for 2 s.
+    with contextlib.suppress(psutil.NoSuchProcess):
+        source.kill()
     for run_id in run_ids:
         assert_proven(server.client, run_id)
 

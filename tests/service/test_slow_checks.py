@@ -1,12 +1,13 @@
 """A run waits for a slow check only if its own edit changed that check."""
 
+import itertools
 import json
 
 import pytest
 
 from retrycheck.schema.options import RunOptions
 from tests.support.bug_cases import BUG_DIRECTORY
-from tests.support.cluster import run_command, wait_until
+from tests.support.cluster import get_metric, kill_process_tree, run_command, wait_until
 from tests.support.models import REPOSITORY_ROOT
 
 HOT_TEXT = (REPOSITORY_ROOT / "benchmarks" / "hot_operation.yaml").read_text()
@@ -36,6 +37,19 @@ def log_interim_result(self, worker, check, outcome):
         pathlib.Path({path!r}).touch()
 
 Scheduler._handle_outcome = log_interim_result
+"""
+LOG_NOTICE = """
+import pathlib
+from retrycheck.service.peer_checks import PeerChecks
+
+record_notice = PeerChecks.record_notice
+
+def log_notice(self, task_keys):
+    record_notice(self, task_keys)
+    if task_keys:
+        pathlib.Path({path!r}).touch()
+
+PeerChecks.record_notice = log_notice
 """
 DUPLICATING_TEXT = """
 externals: {mailer: {idempotency: none, once_per: step}}
@@ -104,3 +118,36 @@ def test_cancelled_run_reports_the_counterexample_that_a_worker_has_found(
     client.cancel_run(run_id)
     (obligation,) = json.loads(client.wait_for_report(run_id))["obligations"]
     assert (obligation["verdict"], obligation["check_cause"]) == ("disproven", "cancelled")
+
+
+def test_slow_check_runs_on_one_server_until_that_one_abandons_it(sqlite_deployment, tmp_path):
+    notice_path = tmp_path / "notice"
+    prelude = LOG_NOTICE.format(path=str(notice_path))
+    first, second = (sqlite_deployment.start_server(prelude=prelude) for _ in range(2))
+    sqlite_deployment.start_workers(first, second)
+    for server in (first, second):
+        wait_until(lambda url=server.url: get_metric(url, "retrycheck_servers") == 2)
+        wait_until(lambda url=server.url: get_metric(url, "retrycheck_pool_workers") == 2)
+    options = RunOptions(
+        select=("*/idempotency",), use_rules=False, use_solver=False, use_reductions=False
+    )
+
+    def submit_run(server, comment):
+        files = {"model.yaml": f"{HOT_TEXT}# {comment}\n".encode()}
+        return sqlite_deployment.create_client(server).submit_run(files, options=options).id
+
+    def count_checks(server):
+        return get_metric(server.url, "retrycheck_pool_unfinished_checks")
+
+    run_id = submit_run(first, "first")
+    wait_until(notice_path.exists)
+    owner, other = sorted((first, second), key=count_checks, reverse=True)
+    # A server claims the runs that it accepts, unless a heartbeat was slow just then.
+    comments = itertools.count()
+    run_ids = [run_id]
+    while not get_metric(other.url, "retrycheck_active_runs"):
+        run_ids.append(submit_run(other, next(comments)))
+    wait_until(lambda: get_metric(other.url, "retrycheck_deferred_checks"))
+    kill_process_tree(owner.process.pid)
+    client = sqlite_deployment.create_client(other)
+    wait_until(lambda: client.get_status(run_ids[-1]).progress.state_count)

@@ -135,6 +135,7 @@ class Notice(Message, frozen=True):
 
     has_queued_runs: bool
     ended_run_ids: list[str]
+    slow_task_keys: list[bytes] = []
 
 
 class ServerHeartbeat(Message, frozen=True):

@@ -62,6 +62,11 @@ class Metrics:
             "Runs that have a planner of their own, or wait for one.",
             registry=registry,
         )
+        self.deferred_checks = Gauge(
+            "retrycheck_deferred_checks",
+            "Checks that this server has left to another, since its start.",
+            registry=registry,
+        )
         self.unfinished_runs = Gauge(
             "retrycheck_unfinished_runs", "Runs in the whole cluster.", ["state"], registry=registry
         )

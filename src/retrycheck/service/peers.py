@@ -1,5 +1,6 @@
 """What a server concludes from the heartbeats of all servers."""
 
+import math
 from collections import deque
 from collections.abc import Sequence
 
@@ -14,6 +15,10 @@ QUEUE_SECONDS = 30
 MIN_QUEUE_CAPACITY = 200
 
 _RATE_HEARTBEAT_COUNT = 10
+# A cluster that has shown a low rate with a long queue takes at least this many runs. It remembers
+# that rate for some time, or each refilled queue would outlast the deadlines.
+_MIN_SATURATED_CAPACITY = 20
+_SATURATION_MEMORY_SECONDS = 120.0
 # Two servers' heartbeats drift, so one can seem to be missed.
 _LATE_HEARTBEAT_COUNT = 2
 # A server leaves the runs to one that has more than this many times its workers.
@@ -33,6 +38,8 @@ class PeerMonitor:
         self._missed_counts: dict[str, int] = {}
         # The time of each recent heartbeat, and the runs that all servers had ended by then.
         self._samples = deque[tuple[float, int]](maxlen=_RATE_HEARTBEAT_COUNT)
+        self._saturation_time = -math.inf
+        self._saturated_rate = 0.0
 
     def observe_servers(self, servers: Sequence[ServerRecord], now: float) -> None:
         ended_count = self._samples[-1][1] if self._samples else 0
@@ -88,10 +95,29 @@ class PeerMonitor:
             and server.identity.checker_version == self._identity.checker_version
         )
 
+    def record_saturation(self) -> None:
+        """Record that runs have waited in the queue for all the time that the rate covers."""
+        if rate := self._measure_rate():
+            # The rate is lower while planners are cold, or the store is down.
+            self._saturated_rate = max(rate, self._get_saturated_rate() or 0.0)
+            self._saturation_time = self._samples[-1][0]
+
     def get_queue_limit(self, maximum_capacity: int) -> QueueLimit:
-        rate = 0.0
-        if len(self._samples) > 1:
-            (first_time, first_count), (last_time, last_count) = self._samples[0], self._samples[-1]
-            rate = max(last_count - first_count, 0) / (last_time - first_time)
-        capacity = max(int(rate * QUEUE_SECONDS), MIN_QUEUE_CAPACITY)
+        rate, minimum = self._measure_rate(), MIN_QUEUE_CAPACITY
+        if saturated_rate := self._get_saturated_rate():
+            # One submitter gets half of the capacity.
+            saturated_capacity = int(2 * saturated_rate * QUEUE_SECONDS)
+            minimum = min(max(saturated_capacity, _MIN_SATURATED_CAPACITY), minimum)
+        capacity = max(int(rate * QUEUE_SECONDS), minimum)
         return QueueLimit(min(capacity, maximum_capacity), rate, maximum_capacity)
+
+    def _get_saturated_rate(self) -> float | None:
+        now = self._samples[-1][0] if self._samples else 0.0
+        is_recent = now - self._saturation_time < _SATURATION_MEMORY_SECONDS
+        return self._saturated_rate if is_recent else None
+
+    def _measure_rate(self) -> float:
+        if len(self._samples) < 2:
+            return 0.0
+        (first_time, first_count), (last_time, last_count) = self._samples[0], self._samples[-1]
+        return max(last_count - first_count, 0) / (last_time - first_time)

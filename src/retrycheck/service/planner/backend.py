@@ -2,6 +2,7 @@
 
 from retrycheck.cluster.pool import WorkerPool
 from retrycheck.pipeline.outages import OutageTimer
+from retrycheck.service.peer_checks import PeerChecks
 from retrycheck.service.planner.messages import (
     FindMissingChunks,
     GetEntries,
@@ -24,6 +25,7 @@ class PlannerBackend:
         self._database = database
         self._cache = SqlResultCache(database, should_wait=True)
         self.workers = workers
+        self.peer_checks = PeerChecks(workers)
         # The coordinator reports its heartbeats to this timer.
         self.outages = OutageTimer()
 

@@ -14,6 +14,7 @@ import zstandard
 from retrycheck.cluster import pool
 from retrycheck.cluster.messages import encode_raw
 from retrycheck.pipeline.interfaces import EncodedResult, ResultCallback
+from retrycheck.service.peer_checks import PeerChecks, SharedStream
 from retrycheck.service.planner.channel import Channel
 from retrycheck.service.planner.messages import GetInterimResults
 from retrycheck.slices.results import CheckTask, LocalResult
@@ -59,10 +60,11 @@ _PLANNER_DECODER = msgspec.msgpack.Decoder(_DeliverResults)
 class CheckRelay:
     """The server's end, for one planner."""
 
-    def __init__(self, channel: Channel, workers: pool.WorkerPool) -> None:
+    def __init__(self, channel: Channel, workers: pool.WorkerPool, peers: PeerChecks) -> None:
         self._channel = channel
         self._workers = workers
-        self._streams: dict[int, pool.CheckStream] = {}
+        self._peers = peers
+        self._streams: dict[int, SharedStream] = {}
 
     @property
     def has_checks(self) -> bool:
@@ -76,7 +78,7 @@ class CheckRelay:
             case _SubmitChecks(stream_id, submitter, frame):
                 if stream_id not in self._streams:
                     deliver_results = functools.partial(self._deliver_results, stream_id)
-                    self._streams[stream_id] = self._workers.open_stream(submitter, deliver_results)
+                    self._streams[stream_id] = self._peers.open_stream(submitter, deliver_results)
                 self._streams[stream_id].submit_checks(
                     _TASKS_DECODER.decode(zstandard.decompress(frame))
                 )

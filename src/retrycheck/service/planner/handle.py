@@ -81,7 +81,7 @@ class Planner:
         self._fork_lock = asyncio.Lock()
         self._poll_start_time: float | None = None
         self._planning_callbacks: dict[str, Callable[[], None]] = {}
-        self._relay = CheckRelay(channel, backend.workers)
+        self._relay = CheckRelay(channel, backend.workers, backend.peer_checks)
         self._serving = asyncio.create_task(
             channel.serve_calls(_REQUEST_DECODER, backend.handle_request, self._handle_notification)
         )

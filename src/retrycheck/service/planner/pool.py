@@ -34,17 +34,22 @@ MIN_MEMORY_LIMIT_BYTES = 2**30
 
 # The limit on a planner's memory, as a multiple of what it used with its model just loaded.
 _MEMORY_GROWTH_FACTOR = 2
-# With less free memory, the planner that shares the least is replaced, if that frees enough.
-_MIN_FREE_FRACTION = 0.3
+# With less free memory, a spare planner ends. With less than the second, a planner is replaced.
+_MIN_FREE_FRACTION_FOR_SPARES = 0.2
+_MIN_FREE_FRACTION = 0.08
 _MIN_FREED_BYTES = 2**29
 _MEMORY_INTERVAL_SECONDS = 2.0
 # The template plans for at most one part in this many of the time.
 _TEMPLATE_PAUSE_FACTOR = 10
 _MIN_TEMPLATE_PAUSE_SECONDS = 5.0
 _WIDE_RUNS_PER_PLANNER = 2
+# After this many of its exclusive periods, a wide run yields the CPU, and its planner ends with it.
+_LOW_PRIORITY_FACTOR = 3
+# The template takes the memos of a planner that has planned for twice as long, and this much more.
+_MIN_PROMOTED_SECONDS = 20.0
 # Further forks keep runs that wait for their checks from waiting for the planning of others too.
 _MAX_PROCESSES_PER_PLANNER = 3
-_MIN_FREE_FRACTION_TO_GROW = 0.4
+_MIN_FREE_FRACTION_TO_GROW = 0.3
 _POLL_SECONDS = 0.05
 _LOGGER = logging.getLogger(__name__)
 
@@ -52,7 +57,7 @@ _LOGGER = logging.getLogger(__name__)
 class PlannerPool:
     def __init__(self, backend: PlannerBackend, planner_count: int) -> None:
         self.planner_count = planner_count
-        self.outages = backend.outages
+        self.outages, self.peer_checks = backend.outages, backend.peer_checks
         self._backend = backend
         self._slots: list[Slot] = []
         self._template: Slot | None = None
@@ -220,8 +225,7 @@ class PlannerPool:
             self._template
             and all(slot.assignments for slot in self._slots)
             and self._count_planning_slots() < len(self._slots)
-            and len(self._slots) < _MAX_PROCESSES_PER_PLANNER * self.planner_count
-            and measure_free_fraction() >= _MIN_FREE_FRACTION_TO_GROW
+            and self._has_room_for_spare()
             and (fork := await _fork_slot(self._template))
         ):
             self._add_slot(fork)
@@ -241,9 +245,32 @@ class PlannerPool:
                     for each in slot.assignments:
                         if each.call.restart and not (each is wide and may_continue):
                             each.call.restart(each is wide)
-                    slot.planner.lower_priority()
-                    self._tasks.start_task(_stop_when_idle(slot, is_graceful=may_continue))
+                    self._tasks.start_task(
+                        self._follow_wide_run(wide)
+                        if may_continue
+                        else _stop_when_idle(slot, is_graceful=False)
+                    )
                     break
+
+    async def _follow_wide_run(self, wide: Assignment) -> None:
+        """Take the planner back after a run that was not very long, as it has memoized much."""
+        slot, template = wide.slot, self._template
+        end_time = wide.start_time + _LOW_PRIORITY_FACTOR * slot.exclusive_seconds
+        try:
+            while slot.assignments and (not wide.is_planning or time.monotonic() < end_time):
+                await asyncio.sleep(_POLL_SECONDS)
+            if not slot.assignments and template is self._template and self._has_room_for_spare():
+                self._add_slot(slot)
+        finally:
+            if slot not in self._slots:
+                slot.planner.lower_priority()
+                self._tasks.start_task(_stop_when_idle(slot))
+
+    def _has_room_for_spare(self) -> bool:
+        return (
+            len(self._slots) < _MAX_PROCESSES_PER_PLANNER * self.planner_count
+            and measure_free_fraction() >= _MIN_FREE_FRACTION_TO_GROW
+        )
 
     async def _resume_stalled_planners(self) -> None:
         self._wide_runs.follow_memory()
@@ -269,12 +296,18 @@ class PlannerPool:
     async def _advance_template(self, template: Slot, model: StoredModel, size: int) -> None:
         """Let a successor load `model`, so that the template can be forked meanwhile.
 
+        It is a fork of the planner with the most memos, which later forks then need not build.
         A successor that starts afresh has its own limit on memory, so only runs can bloat it.
         """
         start_time, is_bloated = time.monotonic(), _is_bloated(template)
-        if (model == self._base and not is_bloated) or start_time < self._next_base_time:
+        min_seconds = 2 * template.planned_seconds + _MIN_PROMOTED_SECONDS
+        sources = (s for s in self._slots if s.planned_seconds >= min_seconds and not s.planning)
+        source = next((each for each in sources if not _is_bloated(each)), None)
+        is_new_base = model != self._base
+        if not (is_new_base or is_bloated or source) or start_time < self._next_base_time:
             return
-        successor: Slot | None = await self._create_slot(may_fork=not is_bloated)
+        successor = await _fork_slot(source) if source and not is_bloated else None
+        successor = successor or await self._create_slot(may_fork=not is_bloated)
         try:
             if successor and await self._preload_model(successor, model, size):
                 self._replace_template(successor, model)
@@ -285,7 +318,7 @@ class PlannerPool:
         seconds = time.monotonic() - start_time
         pause_seconds = max(_TEMPLATE_PAUSE_FACTOR * seconds, _MIN_TEMPLATE_PAUSE_SECONDS)
         self._next_base_time = time.monotonic() + pause_seconds
-        is_wide = seconds > template.exclusive_seconds
+        is_wide = is_new_base and seconds > template.exclusive_seconds
         # Each planner would otherwise plan the same wide change, or keep the old template's memory.
         is_outdated = self._template is not template and (is_bloated or is_wide)
         for slot in list(self._slots) if is_outdated else ():
@@ -297,13 +330,21 @@ class PlannerPool:
         self._template, self._base = successor, base if successor else None
 
     async def _free_memory(self) -> None:
-        if not self._template or measure_free_fraction() >= _MIN_FREE_FRACTION:
+        """A successor soon copies as many pages, so the pool first shrinks."""
+        has_spare = len(self._slots) > self.planner_count
+        minimum = _MIN_FREE_FRACTION_FOR_SPARES if has_spare else _MIN_FREE_FRACTION
+        if not (self._template and self._slots) or measure_free_fraction() >= minimum:
+            return
+        if has_spare:
+            slot = min(self._slots, key=lambda s: (len(s.assignments), s.planned_seconds))
+            self._slots.remove(slot)
+            self._tasks.start_task(_stop_when_idle(slot))
             return
         sizes = {
             slot: await asyncio.to_thread(slot.planner.measure_private_bytes)
             for slot in list(self._slots)
         }
-        if sizes and sizes[slot := max(sizes, key=sizes.__getitem__)] >= _MIN_FREED_BYTES:
+        if sizes[slot := max(sizes, key=sizes.__getitem__)] >= _MIN_FREED_BYTES:
             _LOGGER.info("replacing a planner with %d private bytes", sizes[slot])
             await self._replace_slot(slot)
 

@@ -3,7 +3,7 @@
 import math
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from retrycheck.service.planner.handle import Planner
@@ -38,6 +38,7 @@ class Slot:
     """`assigned_size` is that of the largest model that the planner was given.
 
     `warm_size` is that of the largest whose results it holds. Both are 0 for small models.
+    `planned_seconds` includes those of its ancestors, and stands for what it has memoized.
     """
 
     planner: Planner
@@ -47,6 +48,7 @@ class Slot:
     assignments: set["Assignment"] = field(default_factory=set)
     last_turn: int = 0
     last_manifest: bytes = b""
+    planned_seconds: float = 0.0
 
     @property
     def planning(self) -> list["Assignment"]:
@@ -87,7 +89,7 @@ class Slot:
 
     async def create_fork(self) -> "Slot":
         size, planner = self.warm_size, await self.planner.fork_planner()
-        return Slot(planner, size, size, self.warm_memory_bytes, last_manifest=self.last_manifest)
+        return replace(self, planner=planner, assigned_size=size, assignments=set(), last_turn=0)
 
 
 class Assignment:
@@ -106,6 +108,8 @@ class Assignment:
     def finish_planning(self) -> None:
         if self.is_planning:
             self.is_planning = False
+            if self.call.submitter is not None and self.slot.warm_size:
+                self.slot.planned_seconds += time.monotonic() - self.start_time
             self._report_planned()
 
     def record_results(self) -> None:

@@ -13,8 +13,8 @@ from retrycheck.service.planner.memory import measure_free_fraction
 from retrycheck.service.planner.slots import PlannerCall
 
 # Of the memory. With less, no further run starts; with less than the second, the newest gives way.
-_MIN_FREE_FRACTION_TO_START = 0.25
-_MIN_FREE_FRACTION = 0.08
+_MIN_FREE_FRACTION_TO_START = 0.15
+_MIN_FREE_FRACTION = 0.05
 # Memory takes time to be used by a run that starts, and to be freed by one that stops.
 _SETTLING_SECONDS = 1.0
 
