@@ -65,8 +65,7 @@ class Phrases:
         parts: dict[str, list[Datum]] = {}
         for name, value in pairs:
             if value != ABSENT_TEXT:
-                whole, _, position = name.rpartition("~")
-                parts.setdefault(whole if whole and position.isdigit() else name, []).append(value)
+                parts.setdefault(_get_whole_name(name), []).append(value)
         return ", ".join(f"{name} {self._format_parts(values)}" for name, values in parts.items())
 
     def _format_parts(self, values: list[Datum]) -> str:
@@ -127,7 +126,13 @@ class Phrases:
     def format_label(self, label: Label) -> str:
         """Return a noun phrase, such as `the update of orders (status paid)`."""
         assignments = (*label.values, *label.assignments)
-        details = self.format_pairs((name, value[0]) for name, value in assignments if value)
+        # The tag of a derived value is a literal, but the value is one only if all its parts are.
+        variable_names = {_get_whole_name(name) for name, value in assignments if not value}
+        details = self.format_pairs(
+            (name, value[0])
+            for name, value in assignments
+            if value and _get_whole_name(name) not in variable_names
+        )
         match label.kind:
             case "outcome" if label.outcome == TIMEOUT_OUTCOME:
                 return f"a timeout of {label.target}"
@@ -170,6 +175,12 @@ def format_expression(expression: Expression, outer_precedence: int = 0) -> str:
         case _:
             return format_operand(expression)
     return f"({text})" if precedence < outer_precedence else text
+
+
+def _get_whole_name(name: str) -> str:
+    """Return `invoice_id` for the part `invoice_id~1` of a derived value, or else `name`."""
+    whole, _, position = name.rpartition("~")
+    return whole if whole and position.isdigit() else name
 
 
 def _format_product(total: Expression) -> str | None:
