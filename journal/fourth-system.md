@@ -49,7 +49,7 @@ The first three are expected failures in `tests/bugs/false_alarms`.
 
 ## The billing engine
 
-It follows five files of [Lago](https://github.com/getlago/lago-api), from several commits and forks: the subscription invoice, two payment services, the refund and the paid credits.
+It follows five files of [Lago](https://github.com/getlago/lago-api), from several commits: the subscription invoice, two payment services, the refund and the paid credits.
 It is a model in that style, and says nothing about any release of Lago. Three faults follow the code that was read: the provider's key has a counter that each attempt increments, jobs are enqueued after the
 commit, and a status is tested before the write that changes it. The credit notes, the dunning and the webhooks, with their faults, are invented. Lago is one application, and the model divides it into services.
 
