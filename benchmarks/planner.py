@@ -10,6 +10,7 @@ import asyncio
 import itertools
 import statistics
 import time
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -20,6 +21,7 @@ import psutil
 from benchmarks.company import generate_company, iter_edits
 from retrycheck.cluster.messages import encode_raw
 from retrycheck.model.loader import LoadedModel
+from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.interfaces import ResultCallback
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.rollouts import add_rollout, check_rollout
@@ -62,23 +64,37 @@ class Planner:
     def __init__(self, base_files: dict[str, bytes]) -> None:
         self.memory, self.base_files = PlannerMemory(), base_files
         self._cache, self._stored_digests = MemoryCache(), set[bytes]()
+        self.control = RunControl()
 
     async def run_model(self, loaded: LoadedModel, is_base: bool = False) -> RenderedReport:
         pipeline, executor = self.memory.pipeline, ProvingExecutor()
-        return await pipeline.run(loaded, OPTIONS, self._cache, executor, is_base=is_base)
+        return await pipeline.run(
+            loaded, OPTIONS, self._cache, executor, self.control, is_base=is_base
+        )
+
+    def _load_files(self, files: dict[str, bytes], is_base: bool = False) -> LoadedModel:
+        self.control = RunControl()
+        with self.control.timer.measure_phase("load"):
+            return self.memory.loader.load(files, is_base)
+
+    def measure_phases(self) -> Counter[str]:
+        """Return the seconds of the last run by phase."""
+        self.control.timer.start_phase("other")
+        return Counter(self.control.timer.seconds)
 
     async def run_base(self) -> None:
-        self.base = self.memory.loader.load(self.base_files, is_base=True)
+        self.base = self._load_files(self.base_files, is_base=True)
         self._count_new_bytes(await self.run_model(self.base, is_base=True))
         collector.start_collector()
         collector.collect_while_idle()
 
     async def run_edit(self, changed_files: dict[str, bytes]) -> int:
         """Return the number of bytes that the store would gain."""
-        report = await self.run_model(
-            edit := self.memory.loader.load(self.base_files | changed_files)
-        )
-        rollout = await check_rollout(self.run_model, self.base, edit, OPTIONS, report)
+        report = await self.run_model(edit := self._load_files(self.base_files | changed_files))
+        timer, self.control = self.control.timer, RunControl()
+        with timer.measure_phase("rollout"):
+            rollout = await check_rollout(self.run_model, self.base, edit, OPTIONS, report)
+        self.control.timer = timer
         return self._count_new_bytes(add_rollout(report, rollout))
 
     def _count_new_bytes(self, report: RenderedReport) -> int:
@@ -96,6 +112,11 @@ class Planner:
 def format_percentiles(values: list[float]) -> str:
     cuts = statistics.quantiles(values, n=100, method="inclusive")
     return f"p50 {cuts[49]:.3g}, p90 {cuts[89]:.3g}, p99 {cuts[98]:.3g}"
+
+
+def format_phases(runs: Sequence[Counter[str]]) -> str:
+    total = sum(runs, Counter[str]())
+    return ", ".join(f"{phase} {seconds / len(runs):.3f}" for phase, seconds in total.most_common())
 
 
 async def measure_planner(arguments: argparse.Namespace) -> None:
@@ -117,15 +138,20 @@ async def measure_planner(arguments: argparse.Namespace) -> None:
         )
     await planner.run_base()
     print(f"{'from a snapshot' if is_restored else 'cold'}: {time.monotonic() - start_time:.1f} s")
+    print(f"  by phase: {format_phases([planner.measure_phases()])}")
+    phases = list[Counter[str]]()
     megabytes = [psutil.Process().memory_info().rss >> 20]
     seconds, kilobytes = list[float](), list[float]()
     for edit in edits:
         start_time = time.monotonic()
         kilobytes.append(await planner.run_edit(edit.changed_files) / 1000)
         seconds.append(time.monotonic() - start_time)
+        phases.append(planner.measure_phases())
         megabytes.append(psutil.Process().memory_info().rss >> 20)
         await planner.run_base()
     print(f"first edit: {seconds[0]:.2f} s; busiest topic: {seconds.pop():.2f} s")
+    print(f"  busiest topic by phase: {format_phases([phases.pop()])}")
+    print(f"  mean edit by phase: {format_phases(phases)}")
     print(
         f"seconds: {format_percentiles(seconds)}; stored kB: {format_percentiles(kilobytes[:-1])}"
     )

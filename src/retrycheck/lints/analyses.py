@@ -45,8 +45,7 @@ def get_preconditions(
     """Return those of the operation `name`, with its `analysis`, given its callees' `accesses`."""
     footprint, operation, tables = profile.get_declarations(name)
     callees = {each: accesses[each] for each in footprint.callees if each in accesses}
-    # An entry holds these objects, so no other object can get their `id`.
-    key = (id(operation), list(map(id, tables.values())), callees)
+    key = (profile.get_declaration_digest(name), callees)
     entries = _ENTRIES.setdefault(footprint, [])
     for index, (known_key, preconditions) in enumerate(entries):
         if known_key == key:

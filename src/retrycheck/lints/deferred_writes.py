@@ -576,7 +576,7 @@ class _Race:
                 return [Term(None, frozenset([GENERATED]))] if is_work else None
             is_work = not is_tested
         elif isinstance(step, Publish):
-            is_work = not is_tested and not relations.subscribing_services.get(step.topic)
+            is_work = not is_tested and step.topic not in relations.subscribing_services
         elif isinstance(step, Call) and not step.calls_operation:
             idempotency = relations.externals[step.target].idempotency
             is_work = idempotency != "read_only" and not (is_tested and idempotency == "overwrite")

@@ -1,10 +1,12 @@
 """Provider keys that several operations send, although no slice holds them together."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from retrycheck.relations.collisions import UNKNOWN_PARTNER
-from retrycheck.relations.index import Relations
+from retrycheck.relations.index import Relations, group_by_service
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.route_collisions import SharedKey
+from retrycheck.relations.views import derive_relation
 from retrycheck.relations.work_limit import create_limit_hazard
 from retrycheck.slices.values import Hazard
 
@@ -15,14 +17,12 @@ _REMEDY = (
 
 
 def iter_shared_keys(relations: Relations, profile: ServiceProfile) -> Iterator[Hazard]:
+    service = profile.service.name
     for topic in profile.subscribers:
-        for (name, external), other in relations.key_collisions.get(topic, {}).items():
-            if name in profile.footprints:
-                yield _create_collision_hazard(name, other, external)
+        for (name, external), other in _group_key_collisions(relations, topic).get(service, ()):
+            yield _create_collision_hazard(name, other, external)
     for external in profile.externals:
-        for name, other, is_derived in relations.shared_keys.get(external, ()):
-            if name not in profile.footprints:
-                continue
+        for name, other, is_derived in _group_shared_keys(relations, external).get(service, ()):
             if other == UNKNOWN_PARTNER:
                 yield create_limit_hazard(name)
                 continue
@@ -37,6 +37,19 @@ def iter_shared_keys(relations: Relations, profile: ServiceProfile) -> Iterator[
                     "`{namespace: NAME}`."
                 )
                 yield Hazard(name, "owns_keys", external, reason)
+
+
+@derive_relation()
+def _group_key_collisions(
+    relations: Relations, topic: str
+) -> Mapping[str, list[tuple[tuple[str, str], str]]]:
+    collisions = relations.key_collisions.get(topic, {})
+    return group_by_service(collisions.items(), lambda item: item[0][0])
+
+
+@derive_relation()
+def _group_shared_keys(relations: Relations, external: str) -> Mapping[str, list[SharedKey]]:
+    return group_by_service(relations.shared_keys.get(external, ()), lambda key: key.operation)
 
 
 def _create_collision_hazard(name: str, other: str, external: str) -> Hazard:

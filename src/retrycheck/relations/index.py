@@ -266,9 +266,20 @@ class ModelIndex:
         return TopicSources(tuple(outboxes), sources == {None}, is_consumed and len(services) > 1)
 
 
+def group_by_service(
+    items: Iterable[_V], get_operation: Callable[[_V], str]
+) -> dict[str, list[_V]]:
+    """The reader of one group of a derived relation does not depend on the others."""
+    groups: dict[str, list[_V]] = {}
+    for item in items:
+        groups.setdefault(get_service_name(get_operation(item)), []).append(item)
+    return groups
+
+
 def list_replaced_keys(old: Mapping[Any, object], new: Mapping[Any, object]) -> list[Any]:
-    """Compare by identity and then by `repr`, as equality would confuse `1` and `true`."""
-    return [key for key in find_replaced_keys(old, new) if repr(old.get(key)) != repr(new.get(key))]
+    """Compare equal values by `repr` too, as equality would confuse `1` and `true`."""
+    pairs = ((key, old.get(key), new.get(key)) for key in find_replaced_keys(old, new))
+    return [key for key, before, after in pairs if before != after or repr(before) != repr(after)]
 
 
 def _join_values(member: Mapping[_K, Mapping[str, Iterable[_V]]], key: _K) -> list[_V]:

@@ -29,6 +29,7 @@ from retrycheck.model.expressions import Expression
 from retrycheck.model.plain_forms import build_plain_service
 from retrycheck.model.steps import Call, Lookup, PrefixRead, Read
 from retrycheck.relations.collisions import ProviderKey, is_key_stored
+from retrycheck.schema.values import compute_digest
 from retrycheck.slices.normalization import normalize_service
 from retrycheck.slices.slices import Callee
 
@@ -71,6 +72,7 @@ class ServiceProfile:
         self._continuations: dict[str, tuple[str, ...]] = {}
         self._can_report: dict[str, bool] = {}
         self._guards: dict[str, StepGuards] = {}
+        self._declaration_digests: dict[str, bytes] = {}
 
     def get_normal_profile(self) -> "ServiceProfile":
         """Return the profile of the service in normal form. Slices and reports use `self`."""
@@ -116,6 +118,14 @@ class ServiceProfile:
         footprint, tables = self.footprints[name], self.service.tables
         accessed = {table: tables[table] for table in sorted(footprint.accessed_tables)}
         return footprint, self.service.operations[name], accessed
+
+    def get_declaration_digest(self, name: str) -> bytes:
+        """Digest `get_declarations` without the steps. The order of fields counts."""
+        if name not in self._declaration_digests:
+            _, operation, tables = self.get_declarations(name)
+            members = repr((replace(operation, steps=()), tables))
+            self._declaration_digests[name] = compute_digest(members)
+        return self._declaration_digests[name]
 
     def create_term(self, name: str, expression: Expression) -> Term:
         return create_term(name, self.get_data_flow(name), self.service.tables, expression)

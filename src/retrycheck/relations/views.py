@@ -176,6 +176,7 @@ class DerivedRelations:
                 parent._shared_entries = {**parent._shared_entries, **parent._entries}
                 parent._entries = {}
             self._entries, self._shared_entries = parent._entries.copy(), parent._shared_entries
+            changes.update(list(_iter_presence_changes(parent.relations, relations, changes)))
         # All versions share it, so it holds a superset of the readers in each.
         self._readers: dict[Subject, set[Subject]] = parent._readers if parent else {}
         # By level, the entries that may have read one of `changes`.
@@ -254,6 +255,16 @@ class DerivedRelations:
         return entry
 
 
+def _iter_presence_changes(
+    old: Relations, new: Relations, changes: Iterable[Subject]
+) -> Iterator[Subject]:
+    for name, key, *_ in changes:
+        if name in old._fields:
+            before, after = getattr(old, str(name)), getattr(new, str(name))
+            if (key in before) != (key in after):
+                yield "has", name, key
+
+
 def derive_relation(level: int = 0) -> Callable[[_Derivation], _Derivation]:
     """Share a function of `Relations` and of hashable arguments between queries and runs.
 
@@ -310,7 +321,7 @@ class _RelationsView:
     def __getattr__(self, name: str) -> Any:
         value: Any
         if name in self._relations._fields:
-            value = _RelationView((name,), getattr(self._relations, name), self.profiles.reads)
+            value = _IndexView((name,), getattr(self._relations, name), self.profiles.reads)
         else:
             return getattr(type(self._relations), name).__get__(self)
         self.__dict__[name] = value
@@ -345,6 +356,17 @@ class _RelationView(Mapping[_K, _V]):
 
     def __len__(self) -> int:
         raise TypeError(f"a query cannot read all of {self._prefix}")
+
+
+class _IndexView(_RelationView[_K, _V]):
+    """A member of `Relations`. A test for a key does not read its value."""
+
+    __slots__ = ()
+
+    def __contains__(self, key: Any) -> bool:
+        spend_work()
+        self._reads.add(("has", *self._prefix, key))
+        return key in self._mapping
 
 
 class _MemberView(_RelationView[_K, _V]):
@@ -499,6 +521,10 @@ class _ProfileView:
 
     def create_term(self, name: str, expression: Expression) -> Term:
         return create_term(name, self.get_data_flow(name), self.service.tables, expression)
+
+    def get_declaration_digest(self, name: str) -> bytes:
+        self.get_declarations(name)
+        return self._profile.get_declaration_digest(name)
 
     def can_report_cells(self, name: str) -> bool:
         self.get_declarations(name)
