@@ -2,10 +2,11 @@
 
 import contextlib
 import gc
+import itertools
 import math
 import pickle
 from collections import deque
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Collection, Generator, Iterator, Sequence
 from typing import NamedTuple
 
 from retrycheck.forks import poll_forks
@@ -13,12 +14,14 @@ from retrycheck.lints.queries import Query, ServiceQueries, run_query
 from retrycheck.lints.registry import ANALYSES
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.views import DerivedRelations, Subject, intern_subjects
+from retrycheck.schema.requirements import get_service_name
 
 # Each fork takes 20 ms, derives the shared relations again, and keeps what it has memoized.
 MIN_FORKED_SECONDS = 0.5
 TRIAL_SECONDS = 0.1
 _SECONDS_PER_FORK = 0.15
 _MAX_FORK_COUNT = 8
+_MIN_BATCH_COUNT = 8 * _MAX_FORK_COUNT
 _NEW_QUERY_SECONDS = 0.0002
 _POLL_SECONDS = 0.005
 
@@ -63,9 +66,14 @@ def iter_query_results(
             gc.enable()
         # A later edit finds the queries to repeat through the entries that they have read.
         derived.take_new_entries()
-        pairs = zip(run_queries(jobs[index]), jobs[index].old_reads, strict=True)
         # Empty reads stand for the old ones.
-        queries = [q._replace(reads=()) if q.reads is old else q for q, old in pairs]
+        queries = [
+            [
+                query._replace(reads=()) if query.reads is old else query
+                for query, old in zip(run_queries(job), job.old_reads, strict=True)
+            ]
+            for job in batches[index]
+        ]
         return pickle.dumps((queries, derived.take_new_entries()))
 
     # A query is often much faster than it was, as more is memoized. The first jobs show how much.
@@ -83,19 +91,27 @@ def iter_query_results(
             later_seconds - job.seconds,
         )
         yield queries
-    if not (jobs := list(pending)):
+    if not (batches := _split_jobs(pending)):
         return
     seconds = later_seconds * spent_seconds / expected_seconds if expected_seconds else math.inf
     fork_count = max(2, int(min(_MAX_FORK_COUNT, seconds / _SECONDS_PER_FORK)))
-    results = poll_forks(encode_queries, len(jobs), _POLL_SECONDS, max_process_count=fork_count)
+    results = poll_forks(encode_queries, len(batches), _POLL_SECONDS, max_process_count=fork_count)
     with contextlib.closing(results):
-        for job in jobs:
+        for batch in batches:
             while (content := next(results)) is None:
                 yield None
             if not content:
-                yield run_queries(job)
+                yield from map(run_queries, batch)
                 continue
-            queries, entries = pickle.loads(content)
+            batch_queries, entries = pickle.loads(content)
             derived.adopt_entries(entries)
-            pairs = zip(queries, job.old_reads, strict=True)
-            yield [q._replace(reads=intern_subjects(q.reads) or old) for q, old in pairs]
+            for job, queries in zip(batch, batch_queries, strict=True):
+                pairs = zip(queries, job.old_reads, strict=True)
+                yield [q._replace(reads=intern_subjects(q.reads) or old) for q, old in pairs]
+
+
+def _split_jobs(jobs: Collection[QueryJob]) -> list[list[QueryJob]]:
+    """One fork takes all jobs of a service, which share their analyses, if there are many."""
+    groups = itertools.groupby(jobs, lambda job: get_service_name(job.operation))
+    batches = [list(group) for _, group in groups]
+    return batches if len(batches) >= _MIN_BATCH_COUNT else [[job] for job in jobs]
