@@ -58,7 +58,9 @@ def poll_forks(
     process would compute them, unless `must_fork`.
     """
     process_count = min(core_count or count_usable_cores(), max_process_count, count)
-    process_count = process_count if _is_forking_enabled else min(process_count, 1)
+    process_count = _limit_by_memory(
+        process_count if _is_forking_enabled else min(process_count, 1)
+    )
     parent_pid, pids = os.getpid(), list[int]()
     # The indexes whose results each connection has yet to deliver.
     pending: dict[Connection, Iterator[int]] = {}
@@ -111,6 +113,16 @@ def iter_memo_filling(
             for memo, entries in zip(group, pickle.loads(content) if content else (), strict=False):
                 memo.update(entries)
             yield
+
+
+def _limit_by_memory(process_count: int) -> int:
+    """A fork copies up to about half of this process, which grows meanwhile."""
+    if process_count <= 1:
+        return process_count
+    import psutil  # A command that forks nothing starts without it.
+
+    affordable_count = psutil.virtual_memory().available // psutil.Process().memory_info().rss
+    return max(1, min(process_count, affordable_count))
 
 
 def _start_process(
