@@ -75,7 +75,21 @@ def iter_doubts(relations: Relations, profile: ServiceProfile, name: str) -> Ite
         and relations.facts.get(("operations", name, "early_inputs")) != "possible"
         and list(relations.sending_services[channel]) == [service]
     ):
-        yield Doubt(name, "follows_publish", channel.name, publishers[0])
+        tables = _list_prepared_tables(profile, publishers[0], channel)
+        yield Doubt(name, "follows_publish", channel.name, publishers[0], tables)
+
+
+def _list_prepared_tables(profile: ServiceProfile, name: str, channel: Channel) -> tuple[str, ...]:
+    """Return those that `name` writes before a send, and whose `initial` can lack that write."""
+    footprint, tables = profile.footprints[name], profile.service.tables
+    times = map_effect_times(profile.service.operations[name])
+    send_time = max(times[send.index] for send in footprint.sends[channel])
+    names = {
+        s.table for s in footprint.steps if isinstance(s, Write) and times[s.index] <= send_time
+    }
+    return tuple(
+        sorted(n for n in names if tables[n].initial == "absent" or tables[n].initial_values)
+    )
 
 
 def _iter_shared_keys(profile: ServiceProfile, name: str) -> Iterator[Doubt]:

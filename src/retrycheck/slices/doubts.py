@@ -30,7 +30,7 @@ class Doubt(Value, frozen=True, order=True):
     | `does_no_work` | a callee | |
     | `changes_status` | a callee | another operation, whose write can change its status |
     | `excludes_status` | a callee | a status that no request of `operation` can get |
-    | `follows_publish` | the topic of `operation` | its only publisher |
+    | `follows_publish` | the topic of `operation` | its only publisher, which first writes `fields` |
     | `shares_key` | an external | an operation, whose key may be of another namespace |
     | `upserts_row` | a table, to which two branches make the same write | |
     | `precedes_status` | a callee | a status that the write of an earlier step may exclude |
@@ -253,7 +253,10 @@ def _iter_call_indexes(doubt: Doubt, segment: Segment) -> Iterator[int]:
 
 
 def _is_delivered_before_publish(doubt: Doubt, segment: Segment) -> bool:
-    """Tell whether the topic gets its first message only after the subscriber has started."""
+    """Tell whether the topic gets its first message only after the subscriber has started.
+
+    Without any publish, the publisher must write meanwhile, or be needed for a broken invariant.
+    """
     inputs, is_started = segment.trace.scenario.inputs, False
     for event in segment.events:
         if event.kind in ("publish", "outbox") and event.target == doubt.target:
@@ -261,4 +264,7 @@ def _is_delivered_before_publish(doubt: Doubt, segment: Segment) -> bool:
         if event.kind == "deliver" and event.input_index is not None:
             is_listed = event.input_index < len(inputs)
             is_started |= is_listed and inputs[event.input_index].operation == doubt.operation
-    return False
+    violation, events = segment.violation, _list_events(segment, doubt.subject)
+    if violation.code == "broken-invariant" and violation.target in doubt.fields:
+        return is_started
+    return is_started and any(each.changes and each.target in doubt.fields for each in events)
