@@ -2,7 +2,8 @@
 
 Run `python -m benchmarks.gate_accuracy [--seed 1] [--scale 0.25] [--edits 200]`. Each edit of the
 company with flows is checked against the base in this process, as `check --base` does. An edit is
-harmless if it seeds no bug, and neither deletes nor changes a fact or a requirement.
+harmless if it seeds no bug, and changes no fact or requirement. It can still add a trusted mark, or
+steps that lack a fact or repeat other work, so the blocked ones are counted by their cause.
 """
 
 import argparse
@@ -19,7 +20,7 @@ from retrycheck.pipeline.run import Pipeline
 from retrycheck.report.build import RenderedReport
 from retrycheck.report.comparison.compare import compare_reports
 from retrycheck.report.reading import LazyReport
-from retrycheck.schema.changes import Change
+from retrycheck.schema.changes import WEAKENING_KINDS, Change
 from retrycheck.schema.options import RunOptions
 from retrycheck.slices.results import CheckTask, LocalResult
 from tests.support.executors import TaskExecutor
@@ -66,20 +67,34 @@ async def measure_gate(arguments: argparse.Namespace) -> None:
     company = generate_company(
         arguments.seed, arguments.scale, wide_share=arguments.wide_share, has_flows=True
     )
-    gate, counts = Gate(company, arguments.seconds), Counter[tuple[bool, bool]]()
+    gate, outcomes = Gate(company, arguments.seconds), Counter[str]()
     await gate.run_base()
     edits = (e for e in iter_edits(company, arguments.seed) if e.kind not in UNLABELLED_KINDS)
     for index, edit in enumerate(itertools.islice(edits, arguments.edits)):
         new_bugs = dict(edit.seeded_bugs.items() - company.seeded_bugs.items())
         regressions = await gate.list_regressions(edit)
-        counts[bool(new_bugs), bool(regressions)] += 1
+        if new_bugs:
+            outcomes["faulty: blocked" if regressions else "faulty: passed"] += 1
+        else:
+            outcomes[f"harmless: {classify_regressions(regressions)}"] += 1
         if bool(new_bugs) != bool(regressions):
             print(f"edit {index}, {edit.kind} of {', '.join(edit.services[:3])}: {new_bugs}")
             for change in regressions[:3]:
                 print(f"  {change.id} is {change.kind}: {'; '.join(change.causes)}")
-    harmless_count, faulty_count = (counts[bug, False] + counts[bug, True] for bug in (False, True))
-    print(f"harmless edits blocked: {counts[False, True]} of {harmless_count}")
-    print(f"seeded bugs passed: {counts[True, False]} of {faulty_count}")
+    for outcome, count in sorted(outcomes.items()):
+        print(f"{count:4} {outcome}")
+
+
+def classify_regressions(regressions: list[Change]) -> str:
+    """Return the first cause that applies, from the one that is hardest to settle."""
+    if any(change.is_disproof for change in regressions):
+        return "blocked by a new counterexample"
+    if any(change.kind not in WEAKENING_KINDS for change in regressions):
+        return "blocked by a new unknown"
+    causes = [cause for change in regressions for cause in change.causes]
+    if not all(" mark" in cause or "opts out" in cause for cause in causes):
+        return "blocked beside a known finding, or by another weakening"
+    return "blocked for the review of a mark" if regressions else "passed"
 
 
 def main() -> None:

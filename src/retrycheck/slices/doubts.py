@@ -30,7 +30,7 @@ class Doubt(Value, frozen=True, order=True):
     | `does_no_work` | a callee | |
     | `changes_status` | a callee | another operation, whose write can change its status |
     | `excludes_status` | a callee | a status that no request of `operation` can get |
-    | `follows_publish` | the topic of `operation` | its only publisher, which first writes `fields` |
+    | `follows_publish` | the topic of `operation` | its only publisher, which writes `fields` |
     | `shares_key` | an external | an operation, whose key may be of another namespace |
     | `upserts_row` | a table, to which two branches make the same write | |
     | `precedes_status` | a callee | a status that the write of an earlier step may exclude |
