@@ -38,17 +38,17 @@ def log_load(self, files, *rest):
 
 ModelLoader.load = log_load
 
-from retrycheck.service.planner import pool
+from retrycheck.service.planner import supply
 
-maintain_planners = pool.PlannerPool.maintain_planners
+maintain_planners = supply.PlannerSupply.maintain_planners
 
 async def log_planners(self, *arguments):
     await maintain_planners(self, *arguments)
-    slots = filter(None, (self._template, *self._slots))
+    slots = filter(None, (self.template, *self.slots))
     with open({log_path!r} + ".pids", "a") as log:
         print(*(slot.planner._process.pid for slot in slots), file=log)
 
-pool.PlannerPool.maintain_planners = log_planners
+supply.PlannerSupply.maintain_planners = log_planners
 """
 # Planning a model with the service `endless` takes steps forever.
 SLOW_PLANNING = """
@@ -67,23 +67,23 @@ Planner.iter_planning_steps = iter_slow_steps
 MEMORY_LIMIT_BYTES = 400 * 2**20
 LEAK_MEMORY = f"""
 from retrycheck.model.loader import ModelLoader
-from retrycheck.service.planner import pool
+from retrycheck.service.planner import supply
 
-pool.MIN_MEMORY_LIMIT_BYTES, load, leaked = {MEMORY_LIMIT_BYTES}, ModelLoader.load, []
+supply.MIN_MEMORY_LIMIT_BYTES, load, leaked = {MEMORY_LIMIT_BYTES}, ModelLoader.load, []
 ModelLoader.load = lambda self, files, *rest: (
     leaked.append(b"x" * ({MEMORY_LIMIT_BYTES} * ("leak.yaml" in files)))
     or load(self, files, *rest)
 )
 """
 LOG_MAINTENANCE = """
-maintain_planners = pool.PlannerPool.maintain_planners
+maintain_planners = supply.PlannerSupply.maintain_planners
 
 async def log_planner(self, *arguments):
     await maintain_planners(self, *arguments)
     with open({log_path!r}, "a") as log:
-        log.write(f"{{self._slots[0].planner._process.pid}}\\n")
+        log.write(f"{{self.slots[0].planner._process.pid}}\\n")
 
-pool.PlannerPool.maintain_planners = log_planner
+supply.PlannerSupply.maintain_planners = log_planner
 """
 
 
@@ -426,7 +426,7 @@ def test_edits_of_a_second_large_model_go_to_the_planner_that_has_it(sqlite_depl
 
 
 def test_template_takes_the_memos_of_a_planner_that_has_planned_runs(sqlite_deployment, tmp_path):
-    prelude = "pool._MIN_PROMOTED_SECONDS, pool._MIN_TEMPLATE_PAUSE_SECONDS = 1e-6, 0\n"
+    prelude = "supply._MIN_PROMOTED_SECONDS, supply._MIN_TEMPLATE_PAUSE_SECONDS = 1e-6, 0\n"
     server = LoggedServer(sqlite_deployment, tmp_path / "first").start(prelude)
     sqlite_deployment.start_workers(server.node)
     client = server.client

@@ -62,6 +62,22 @@ def test_recent_run_may_have_an_option_of_a_later_release(store):
     assert store.read(find_recent_model).options == RunOptions()
 
 
+def test_recent_model_is_the_base_of_two_runs_and_no_entry_of_a_merge_queue(store):
+    def finish_run(**details):
+        run = create_run(details=runs.RunDetails(**details))
+        store.finish_run([run.id.encode()], run)
+        return run
+
+    base = entry = finish_run()
+    for _ in range(10):
+        finish_run(base=base.id)
+    for _ in range(4):
+        entry = finish_run(base=entry.id)
+    assert store.read(find_recent_model).manifest == base.files.manifest
+    head = finish_run(base=base.id, is_publication=True)
+    assert store.read(find_recent_model).manifest == head.files.manifest
+
+
 def test_cache_returns_the_first_stored_result(store):
     cache = SqlResultCache(store.database, should_wait=False)
     first, other_facts = CacheEntry(b"k", b"f", b"first"), CacheEntry(b"k", b"g", b"other")

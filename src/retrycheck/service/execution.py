@@ -161,7 +161,7 @@ class RunExecution:
     async def rewind_planner(self, planners: PlannerPool) -> None:
         # The next submission of a published model is an edit of this run, and not of its base.
         if self._planner is not None and not self._is_base():
-            await planners.rewind_planner(self._planner, self.lease.manifest)
+            await planners.supply.rewind_planner(self._planner, self.lease.manifest)
 
     def _is_base(self) -> bool:
         details = self.lease.details

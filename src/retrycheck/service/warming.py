@@ -3,8 +3,8 @@
 import time
 
 from retrycheck.service.coordinator import Coordinator
-from retrycheck.service.planner.pool import PlannerPool
 from retrycheck.service.planner.sizes import measure_size
+from retrycheck.service.planner.supply import PlannerSupply
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.recent_models import find_recent_model
 from retrycheck.service.storage.transactions import Mode
@@ -16,7 +16,9 @@ _SNAPSHOT_TIMEOUT_SECONDS = 120.0
 class PlannerWarmer:
     """While the planners are cold, the server leaves the runs to others, and awaits a snapshot."""
 
-    def __init__(self, database: Database, planners: PlannerPool, coordinator: Coordinator) -> None:
+    def __init__(
+        self, database: Database, planners: PlannerSupply, coordinator: Coordinator
+    ) -> None:
         self._database = database
         self._planners = planners
         self._coordinator = coordinator
