@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import math
 import re
 from collections import Counter
@@ -30,6 +31,9 @@ services:
     tables:
       inbox: {key: id}
       totals: {key: id, columns: {total: int}, initial: present}
+      accounts: {key: id, columns: {owner: string}, initial: present}
+      owners: {key: id, columns: {total: int}, initial: present}
+      notices: {key: id, columns: {total: int}, initial: present}
       limits: {key: id, columns: {total: int}, initial: present}
     operations:
       count:
@@ -45,6 +49,16 @@ services:
       set_limit:
         request: {fields: {id: string}, identity: id}
         steps: [{update: limits, key: input.id, set: {total: REQUEST_AMOUNT}}]
+      set_owner_limit:
+        request: {fields: {id: string}, identity: id}
+        steps:
+          - {read: accounts, key: input.id, as: account}
+          - {update: owners, key: account.owner, set: {total: LOOKUP_AMOUNT}}
+      announce:
+        request: {fields: FIELDS, identity: event_id}
+        steps:
+          - {update: notices, key: input.event_id, set: {total: PUBLISHER_AMOUNT}}
+          - {publish: TOPIC, values: VALUES}
 """
 COUNTED_FUNCTIONS = {
     "lint queries": (forked_queries, "run_query"),
@@ -59,7 +73,9 @@ COUNTED_FUNCTIONS = {
 def count_work(scale, operation):
     """Edit `operation`. Return the counts, and the bytes that are stored."""
     company = generate_company(5, scale, wide_share=0)
-    source = SERVICE.replace("TOPIC", company.topics[0].name)
+    topic = company.topics[0]
+    source = SERVICE.replace("TOPIC", topic.name).replace("FIELDS", json.dumps(topic.fields))
+    source = source.replace("VALUES", json.dumps({name: f"input.{name}" for name in topic.fields}))
     loader, pipeline, cache, options = ModelLoader(), Pipeline(), MemoryCache(), RunOptions()
     executor = DrawingExecutor(failure_rate=0, repeat_rates=(0, 0))
 
@@ -102,13 +118,14 @@ def count_work(scale, operation):
     return counts, sum(len(blob.frame) for blob in compress_blobs(chunks[1:]))
 
 
-@pytest.mark.parametrize("operation", ["REQUEST", "SUBSCRIBER"])
+@pytest.mark.parametrize("operation", ["REQUEST", "LOOKUP", "PUBLISHER", "SUBSCRIBER"])
 def test_work_of_an_edit_does_not_grow_with_the_company(operation, monkeypatch):
     monkeypatch.setattr(forked_queries, "TRIAL_SECONDS", math.inf)
     (small, small_bytes), (large, large_bytes) = (count_work(s, operation) for s in SCALES)
-    if operation == "SUBSCRIBER":
-        # Some lints of a publisher read its subscribers, and the busiest topic gains publishers.
-        del large["lint queries"]
+    if operation == "PUBLISHER":
+        # More subscribers rely on a further field, which has a check in each of the two models.
+        assert large.pop("checks") <= small["checks"] + 2
+        del large["sent kilobytes"]
     assert min(small.values()) > 0
     assert {label: count for label, count in large.items() if count > small[label]} == {}
     # With more publishers, the edited obligations can list a few blockers.

@@ -42,6 +42,7 @@ from retrycheck.lints.repeated_work import (
     record_failures,
     settle_repeat,
 )
+from retrycheck.lints.return_paths import ANY_FIELD, map_field_sources
 from retrycheck.lints.successors import (
     Successor,
     collect_timed_tables,
@@ -409,12 +410,26 @@ def _follows_reply(write: Site, successor: Successor, timed: set[str], original:
         return True
     if not (names := {each.name for each in successor.attempts} - timed):
         return False
-    informed, uninformed = (
-        {each.attempt.name for each in iter_all_sites(s for s in sites if is_send(s.step))}
-        - {each.attempt.name for each in sites}
-        for sites in (replies, guesses)
-    )
-    return bool(names & informed - uninformed)
+    informed = _collect_receivers(replies, names)
+    return bool(informed and informed - _collect_receivers(guesses, informed))
+
+
+def _collect_receivers(sites: list[Site], names: set[str]) -> set[str]:
+    """Return those of `names` that the sends of `sites` reach, and that have none of `sites`."""
+    names = names - {site.attempt.name for site in sites}
+    if not (names and (starts := [site for site in sites if is_send(site.step)])):
+        return set()
+    relations = starts[0].attempt.relations
+    ends = {relations.profiles[get_service_name(n)].footprints[n].input_channel for n in names}
+    sources = [map_field_sources(relations, end, ANY_FIELD) for end in sorted(ends)]
+
+    def can_reach_names(site: Site) -> bool:
+        if not is_send(site.step):
+            return True
+        channel = get_output_channel(site.step)
+        return channel in ends or any(channel in each for each in sources)
+
+    return names.intersection(s.attempt.name for s in iter_all_sites(starts, can_reach_names))
 
 
 def iter_repeat_hazards(
