@@ -107,6 +107,12 @@ FAULTS = {
     "read_takes_any_commit": Fault(
         "solver.timelines", "condition, -terms.disjoin(*newer)", "condition", "races", 6
     ),
+    "absent_row_is_locked": Fault(
+        "solver.tables", "first if is_locked and", "first if", "relocks", 40
+    ),
+    "write_replaces_first_value": Fault(
+        "symbolic.statements", "_statement.transaction.commit", "_control.run.start", "relocks"
+    ),
     "provider_ignores_key": Fault(
         "solver.providers", "conjoin(is_equal, other.has_key", "conjoin(other.has_key", "calls", 1
     ),

@@ -78,6 +78,10 @@ FAMILIES = {
         [*TOTALS, *TOTALS, {"result_replay": True}, {"race_freedom": True}],
         "inbox " * 3 + "keyed_call " * 3 + "branch branch write write read lookup abandon",
     ),
+    "relocks": (
+        [*TOTALS, *TOTALS, {"race_freedom": True}, {"ordering": {"key": "order"}}],
+        "relock " * 5 + "write read branch call",
+    ),
     "conditions": (
         [{"invariants": True}] * 5 + [*TOTALS[::2], {"race_freedom": True}],
         "write " * 4 + "read read move move transaction transaction branch call abandon",
@@ -366,6 +370,35 @@ class _Handler:
         steps = self._generate_block(3, depth)
         self._is_in_transaction = False
         return [{"transaction": steps, "isolation": self._rng.choice(ISOLATION_LEVELS)}]
+
+    def _generate_relock(self, depth):
+        """Several statements of one transaction on one row, of which the first may lock it."""
+        if self._is_in_transaction:
+            return self._generate_write(depth)
+        choice, table, key = self._rng.choice, self._tables[0], self._rng.choice(self._keys)
+        row, name = {"key": key}, self._create_binding()
+        increment = {"update": table, "set": {"n": "row.n + 1"}} | row
+        first = choice(
+            [
+                {"read": table, "for_update": True, "as": self._create_binding()} | row,
+                {"insert": table, "values": {"n": 0}, "on_conflict": "update"} | row,
+                increment,
+                increment | {"where": "row.n < 1"},
+            ]
+        )
+        update = {"update": table, "set": {"n": choice(["0", "1", f"{name}.n + 1"])}} | row
+        test = choice([f"{name}.n > 0", f"exists({name})", "input.urgent"])
+        self._is_in_transaction = True
+        steps = [
+            choice([first, first, {"if": "input.urgent", "then": [first]}]),
+            *(self._generate_call(depth) if self._rng.random() < 0.3 else ()),
+            {"read": table, "as": name} | row,
+            {"if": test, "then": [update, *self._generate_block(1, 2)]},
+        ]
+        self._is_in_transaction = False
+        self._conditions.append(f"{name}.n == 1")
+        isolation = choice(["read_committed"] * 3 + ISOLATION_LEVELS)
+        return [{"transaction": steps, "isolation": isolation}]
 
     def _generate_ending(self, can_fail=True):
         value = self._choose_recent(self._rng.choice([self._numbers, self._strings]))

@@ -4,14 +4,17 @@ from collections.abc import Iterator
 
 from retrycheck.model.steps import (
     Call,
+    Insert,
     Lock,
     Read,
     Step,
+    TableStatement,
     Transaction,
     Write,
     get_blocks,
     iter_steps,
 )
+from retrycheck.schema.identity_memo import memoize_by_identity
 
 
 def describe_lock(step: Step) -> str | None:
@@ -49,6 +52,35 @@ def iter_held_locks(
                 yield from iter_held_locks(block, (*locks, step), row_locks)
             else:
                 yield from iter_held_locks(block, locks, row_locks)
+
+
+@memoize_by_identity(256)
+def map_first_row_locks(steps: tuple[Step, ...]) -> dict[int, int]:
+    """Map a statement to an earlier one of its transaction that has the same key expressions,
+    precedes it on every path, and locks the row if that exists. Both are step indexes.
+    """
+    first_locks: dict[int, int] = {}
+
+    def visit_block(block: tuple[Step, ...], held: dict[object, int]) -> None:
+        for step in block:
+            if isinstance(step, TableStatement):
+                if (row := (step.table, step.key)) in held:
+                    first_locks[step.index] = held[row]
+                elif _locks_existing_row(step):
+                    held[row] = step.index
+            for inner in get_blocks(step):
+                visit_block(inner, dict(held))
+
+    for transaction in (step for step in iter_steps(steps) if isinstance(step, Transaction)):
+        if all(getattr(each, "on_error", None) is None for each in iter_steps(transaction.steps)):
+            visit_block(transaction.steps, {})
+    return first_locks
+
+
+def _locks_existing_row(step: TableStatement) -> bool:
+    if isinstance(step, Insert):
+        return step.on_conflict == "update"
+    return step.for_update and not step.lagging if isinstance(step, Read) else step.where is None
 
 
 def list_locked_calls(steps: tuple[Step, ...]) -> list[tuple[Call, str]]:

@@ -28,9 +28,10 @@ from retrycheck.symbolic.records import (
     Transaction,
 )
 from retrycheck.symbolic.terms import FALSE, TRUE, Term
-from retrycheck.symbolic.values import Shape, SymbolicValue, wrap_condition, wrap_term
+from retrycheck.symbolic.values import Key, Shape, SymbolicValue, wrap_condition, wrap_term
 
 _ALTERNATIVES = ("misses_row", "adds_null_row", "ignores_conflict")
+_PRESENT = wrap_condition(TRUE)
 _EXISTENCE_SHAPE: Shape = frozenset(["Bool"])
 
 
@@ -63,6 +64,7 @@ class Attempt:
         self.survivals: dict[Site, Term] = {}
         self.stored_outcomes: defaultdict[int, list[Choice]] = defaultdict(list)
         self.reads: list[tuple[Statement, str, SymbolicValue]] = []
+        self._cells: dict[tuple[str, Key, str, Moment], tuple[SymbolicValue, bool]] = {}
         self.lags: dict[Statement, Lag] = {}
         self._terms = world.terms
         self.chooser = chooser
@@ -79,11 +81,10 @@ class Attempt:
         exclude_initial_result_rows(self)
 
     def _add_transactions(self) -> None:
-        for transaction in (
-            self.run.transactions[self._transaction_count :] if self.is_writer else ()
-        ):
-            self.world.database.add_transaction(transaction)
-        self._transaction_count = len(self.run.transactions)
+        transactions = self.run.transactions
+        while self.is_writer and self._transaction_count < len(transactions):
+            self.world.database.add_transaction(transactions[self._transaction_count])
+            self._transaction_count += 1
 
     def _constrain_ends(self) -> None:
         """Tie the end of the attempt to its failure, and that of a transaction to its rollback."""
@@ -197,8 +198,9 @@ class Attempt:
 
     def read_cell(self, statement: Statement, column: str, moment: Moment) -> SymbolicValue:
         if not (isinstance(statement.step, Read) and statement.step.lagging):
-            moment = wrap_event(statement.event) if self.timeline.is_atomic else moment
-            return self._read_committed_cell(statement, column, moment)
+            return self._read_committed_cell(
+                statement, column, self._merge_moment(statement, moment)
+            )
         if statement not in self.lags:
             self.lags[statement] = choose_lag(self, statement)
         lag, terms = self.lags[statement], self._terms
@@ -207,24 +209,51 @@ class Attempt:
             return wrap_condition(terms.conjoin(terms.is_true(value), -lag.misses_creation))
         return value
 
+    def _merge_moment(self, statement: Statement, moment: Moment) -> Moment:
+        """Return the earliest known moment with the same row, so that reads share their terms."""
+        event = statement.event
+        if self.timeline.is_atomic and self.run.pauses:
+            return wrap_event(event)
+        if self.timeline.is_atomic:
+            self._add_transactions()
+            own = self.world.database.transactions[statement.step.table]
+            commits = (each.commit.index for each in own if each.run is self.run)
+            last_index = max((index for index in commits if index < event.index), default=0)
+            return wrap_event(self.run.events[last_index + 1])
+        if moment[0][1].site.kind == "snapshot":
+            return moment
+        first = self.world.database.find_first_lock(statement)
+        return moment if first is None else wrap_event(first.event)
+
     def _read_committed_cell(
         self, statement: Statement, column: str, moment: Moment
     ) -> SymbolicValue:
-        world, table = self.world, statement.step.table
-        shapes = world.problem.column_shapes
+        cell = (statement.step.table, statement.key, column, moment)
+        if (entry := self._cells.get(cell)) is None:
+            entry = self._cells[cell] = self._build_committed_cell(*cell)
+        value, is_shared = entry
+        if is_shared:
+            self.reads.append((statement, column, value))
+        return value
+
+    def _build_committed_cell(
+        self, table: str, key: Key, column: str, moment: Moment
+    ) -> tuple[SymbolicValue, bool]:
+        """Return the value, and whether any attempt can change it."""
+        world, problem = self.world, self.world.problem
+        value = world.scenario.get_initial_cell(table, key, column)
+        is_permanent = column == EXISTENCE and table not in problem.deleted_tables
+        if (table, column) not in problem.assigned_cells or (is_permanent and value == _PRESENT):
+            return value, False
+        self._add_transactions()
+        read = partial(world.database.read_cell, table, key, column, moment)
+        if self.timeline.is_alone:
+            return read(), True
+        shapes = problem.column_shapes
         shape = (
             _EXISTENCE_SHAPE if column == EXISTENCE else shapes.get((table, column), frozenset())
         )
-        value = world.scenario.get_initial_cell(table, statement.key, column)
-        is_permanent = value == wrap_condition(TRUE) and table not in world.problem.deleted_tables
-        if (table, column) not in world.problem.assigned_cells or (
-            column == EXISTENCE and is_permanent
-        ):
-            return value
-        self._add_transactions()
-        read = partial(world.database.read_cell, table, statement.key, column, moment)
-        self.reads.append((statement, column, self.define_value(shape, read)))
-        return self.reads[-1][2]
+        return self._terms.create_value_alias(shape, read), True
 
     def aggregate_rows(self, access: PrefixAccess) -> Aggregate:
         return define_aggregate(self.world, access)

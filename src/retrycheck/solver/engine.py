@@ -3,6 +3,7 @@
 import threading
 import time
 from collections.abc import Callable
+from contextlib import closing
 
 from retrycheck.model.linking.memo import pause_garbage_collection
 from retrycheck.semantics.bounds.input_lists import InputList, list_input_lists
@@ -44,8 +45,8 @@ class _SolverEngine:
             # A formula is garbage only as a whole, so a collection would just traverse it.
             with pause_garbage_collection():
                 known = self._summarize_single_input(should_stop)
-                problem = self._create_problem(self._lists[task.list_index])
-                summary = search_list(problem, self._create_budget(should_stop), known)
+                with closing(self._create_problem(self._lists[task.list_index])) as problem:
+                    summary = search_list(problem, self._create_budget(should_stop), known)
         except StoppedError:
             return None
         except UndecidedError as error:
@@ -73,4 +74,5 @@ class _SolverEngine:
             self._single_input_summary = extend_summary(
                 queries, ExplorationSummary(is_skipped=True)
             )
+            problem.close()
         return self._single_input_summary

@@ -1,6 +1,7 @@
 """Finds inputs that always fail and early inputs, for `semantics.properties.first_attempts`."""
 
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import closing
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -134,8 +135,8 @@ def _iter_early_inputs(
         if not (awaited := tables[inputs.operations[1 - own]]):
             return None
         domain = SliceDomains(variant, search.semantics).create_scenario_domain(inputs)
-        problem = Problem(replace(search, slice=variant), domain)
-        return _find_early_scenario(problem, own, awaited, budget, ignored_steps)
+        with closing(Problem(replace(search, slice=variant), domain)) as problem:
+            return _find_early_scenario(problem, own, awaited, budget, ignored_steps)
 
     later = admit_later_rows(slice_) if search.semantics == "may" else slice_
     later_traces = []

@@ -3,8 +3,10 @@
 Each lemma is an unsatisfiable query, so a bad guess here costs time and changes no verdict.
 """
 
+from collections import Counter
 from itertools import pairwise
 
+from retrycheck.model.steps import Write
 from retrycheck.solver.activities import Activity, is_write_committed
 from retrycheck.solver.baselines import StrategyBaseline
 from retrycheck.solver.properties.direct import merge_by_event
@@ -15,15 +17,13 @@ from retrycheck.symbolic.terms import FALSE, TRUE, Term
 from retrycheck.symbolic.values import list_value_terms
 
 _MAX_ASSUMPTION_COUNT = 12
-_MAX_MARK_COUNT = 3
 
 
 def guess_order(queries: Queries, first: int, second: int) -> Term:
     """Return whether the input `second` did not take effect before the input `first`.
 
-    An input takes effect with its first commit of work that follows a conflict, or else with its
-    `return`. Two inputs of one operation have the same marks, so an execution or its mirror image
-    meets this.
+    An input takes effect with its earliest mark. Two inputs of one operation have the same marks,
+    so an execution or its mirror image meets this.
     """
     if first > second:
         return -guess_order(queries, second, first)
@@ -39,19 +39,47 @@ def guess_order(queries: Queries, first: int, second: int) -> Term:
         operations = queries.problem.operations
         pattern = pair[0] if operations[index] is operations[first] else index
         start = min(event.index for event in conflicts[pattern])
-        commits = _list_work_commits(executions.faulty[pattern][0])
-        sites = [event.site for _, event in commits if event.index >= start][:_MAX_MARK_COUNT]
-        activities = executions.by_input[index]
-        works = [w for each in activities for w in _list_work_commits(each) if w[1].site in sites]
-        is_idle = -terms.disjoin(*[condition for condition, _ in works])
-        returns = [(terms.conjoin(is_idle, e.run.is_returned), e.run.end) for e in activities]
-        marks[index] = works + returns
+        marks[index] = _list_marks(executions.by_input[index], executions.faulty[pattern][0], start)
     return terms.conjoin(
         *[
             terms.imply(is_marked, executions.order.has_preceded(marks[first], event))
             for is_marked, event in marks[second]
         ]
     )
+
+
+def _list_marks(
+    activities: list[Activity], pattern: Activity, first_index: int
+) -> list[tuple[Term, Event]]:
+    """Return when an input takes effect: at the events of the first kind that it has.
+
+    The kinds are work in the largest commit of `pattern` from the event `first_index` on, for
+    recoverability any write there, other work from there on, and a `return`.
+    """
+    terms, problem = pattern.run.terms, pattern.attempt.world.problem
+    later = [
+        each for each in pattern.effects if not each.is_late and each.event.index >= first_index
+    ]
+    sizes = Counter(each.event.site for each in later if isinstance(each.step, Write))
+    main_site = max(sizes, key=sizes.__getitem__, default=None)
+    sites = {each.event.site for each in later}
+    effects = [e for each in activities for e in each.effects if not e.is_late]
+    writes = [w for each in activities for w in each.writes if problem.is_recoverability]
+    kinds = (
+        [(e.is_executed, e.event) for e in effects if e.event.site == main_site],
+        [
+            (is_write_committed(w), c)
+            for w in writes
+            if (c := w.transaction.commit).site == main_site
+        ],
+        [(e.is_work, e.event) for e in effects if e.event.site in sites - {main_site}],
+        [(each.run.is_returned, each.run.end) for each in activities],
+    )
+    marks, is_unmarked = [], TRUE
+    for kind in (merge_by_event(terms, each) for each in kinds):
+        marks += [(terms.conjoin(is_unmarked, condition), event) for condition, event in kind]
+        is_unmarked = terms.conjoin(is_unmarked, *[-condition for condition, _ in kind])
+    return marks
 
 
 def _find_conflicts(queries: Queries, first: int, second: int) -> dict[int, list[Event]]:
@@ -68,13 +96,6 @@ def _find_conflicts(queries: Queries, first: int, second: int) -> dict[int, list
                 conflicts[reader] += [statement.event] * bool(rivals)
                 conflicts[writer] += rivals
     return conflicts
-
-
-def _list_work_commits(activity: Activity) -> list[tuple[Term, Event]]:
-    writes = (each for each in activity.writes if not each.step.bookkeeping)
-    return merge_by_event(
-        activity.run.terms, ((is_write_committed(each), each.transaction.commit) for each in writes)
-    )
 
 
 class AgreementProver:

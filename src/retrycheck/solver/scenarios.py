@@ -109,7 +109,7 @@ class FreeScenario(ScenarioTerms):
     other_rows: FreeOtherRows
 
     def __init__(self, problem: Problem) -> None:
-        super().__init__(problem, Formulas())
+        super().__init__(problem, problem.create_formulas())
         domain, terms = problem.domain, self.terms
         self.other_rows = FreeOtherRows(problem.slice, terms, self._declare_value)
         self.rows: defaultdict[str, dict[Key, dict[str, SymbolicValue]]] = defaultdict(dict)
@@ -265,7 +265,7 @@ class FixedScenario(ScenarioTerms):
     """The constants of `scenario`."""
 
     def __init__(self, problem: Problem, scenario: Scenario, terms: Formulas | None = None) -> None:
-        super().__init__(problem, terms or Formulas())
+        super().__init__(problem, terms or problem.create_formulas())
         self._scenario = scenario
         self.fields = [
             {name: self.convert_sample(value) for name, value in each.fields.items()}

@@ -1,6 +1,7 @@
 """Several runs of one scenario, in each of which attempts follow each other without overlap."""
 
 from collections.abc import Container, Sequence
+from contextlib import closing
 from typing import NamedTuple
 
 from retrycheck.model.steps import Call, Publish, Write
@@ -108,6 +109,10 @@ class SerialRuns:
 
     def find_case(self, *premises: Term) -> str | None:
         """Return the reason of a case that can hold with `premises`. Call it once, at the end."""
+        with closing(self.scenario.problem):
+            return self._solve_cases(premises)
+
+    def _solve_cases(self, premises: Sequence[Term]) -> str | None:
         cases = self._cases
         if (is_violated := self.terms.disjoin(*cases.values())) == FALSE:
             return None

@@ -6,14 +6,16 @@ heuristics here affect time, and no verdict.
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from functools import cached_property
 from typing import Literal, NamedTuple
 
+from retrycheck.model.steps import Call
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
 from retrycheck.solver.activities import Activity, is_write_committed
 from retrycheck.solver.choices import Choice
 from retrycheck.solver.executions import Executions
 from retrycheck.symbolic.records import Site
-from retrycheck.symbolic.terms import FALSE, Term
+from retrycheck.symbolic.terms import FALSE, TRUE, Term
 
 _CALL_FAULT_KINDS = ("is_transient", "is_lost", "is_reply_lost")
 _FAULT_KINDS = frozenset(
@@ -39,7 +41,8 @@ class Role(NamedTuple):
 
     `is_rejected` is `None` to reject the input at once if the checked execution only rejects it.
     `constants` overrides single choices. `survivals` tells after which events the attempt is still
-    up. Without `positions`, which are the clocks of its events, it runs alone.
+    up. Without `positions`, which are the clocks of its events, it runs alone. With `stops_early`,
+    it crashes after the last effect that the input has in the checked execution.
     """
 
     input_index: int
@@ -49,6 +52,7 @@ class Role(NamedTuple):
     constants: Mapping[Site, bool | str] = {}
     survivals: Mapping[Site, bool] = {}
     positions: Mapping[Site, int] | None = None
+    stops_early: bool = False
 
 
 Strategy = tuple[Role, ...]
@@ -147,7 +151,27 @@ class StrategyChooser:
         return term
 
     def survive(self, site: Site, is_up: Term) -> Term:
+        if self._role.stops_early:
+            return self._executions.terms.conjoin(is_up, self._later_effects.get(site, TRUE))
         return is_up if self._role.survivals.get(site, True) else FALSE
+
+    @cached_property
+    def _later_effects(self) -> dict[Site, Term]:
+        """Whether the input has an effect after each event. A resend counts as its first send."""
+        terms, activities = (
+            self._executions.terms,
+            self._executions.by_input[self._role.input_index],
+        )
+        by_site: defaultdict[Site, list[Term]] = defaultdict(list)
+        for effect in (effect for each in activities for effect in each.effects):
+            is_call = isinstance(effect.step, Call)
+            site = Site(effect.step.index, "send") if is_call else effect.event.site
+            by_site[site].append(effect.is_executed)
+        later, has_effect = {}, FALSE
+        for event in reversed(activities[0].run.events):
+            later[event.site] = has_effect
+            has_effect = terms.disjoin(has_effect, *by_site[event.site])
+        return later
 
 
 def get_default_choice(outcomes: Sequence[str]) -> bool | str:

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from functools import partial
 
+from retrycheck.analysis.locks import map_first_row_locks
 from retrycheck.model.steps import Insert
 from retrycheck.solver.retention import Expiry, Retention
 from retrycheck.solver.scenarios import ScenarioTerms
@@ -27,6 +28,7 @@ class Database:
         self.transactions: defaultdict[str, list[Transaction]] = defaultdict(list)
         self.ends: dict[Transaction, Moment] = {}
         self._supersessions: dict[tuple[Transaction, str, Key], Term] = {}
+        self._statements: dict[tuple[Transaction, str], list[tuple[Statement, bool]]] = {}
         self._commits: dict[tuple[str, Key, str], tuple[list[TimedValue], int]] = {}
 
     def add_transaction(self, transaction: Transaction) -> None:
@@ -36,6 +38,23 @@ class Database:
             if (each.is_match, each.needs_lock, each.needs_writers) != (FALSE, FALSE, FALSE)
         ):
             self.transactions[table].append(transaction)
+
+    def find_first_lock(self, statement: Statement) -> Statement | None:
+        """Return an earlier statement from which on no other attempt can change or lock the row.
+
+        An upsert locks any row. Another statement does if rows neither appear nor vanish.
+        """
+        steps, table = statement.event.run.operation.steps, statement.step.table
+        problem = self._scenario.problem
+        if (index := map_first_row_locks(steps).get(statement.step.index)) is None:
+            return None
+        first = next((s for s in statement.transaction.statements if s.step.index == index), None)
+        if first is None or first.nullable_key != statement.nullable_key:
+            return None
+        is_locked = isinstance(first.step, Insert) or (
+            (table, EXISTENCE) not in problem.assigned_cells
+        )
+        return first if is_locked and problem.slice.tables[table].unique else None
 
     def list_commits(self, table: str, key: Key, column: str) -> list[TimedValue]:
         """Return the commits that can assign the cell."""
@@ -268,6 +287,16 @@ class Database:
                         constraints += self._list_exclusions(table, holder, waiter)
         return constraints
 
+    def _list_statements(self, waiter: Transaction, table: str) -> list[tuple[Statement, bool]]:
+        """Return those on `table`, each with whether it can take a lock that is not yet held."""
+        if (waiter, table) not in self._statements:
+            self._statements[waiter, table] = [
+                (each, each.locks_row != FALSE and self.find_first_lock(each) is None)
+                for each in waiter.statements
+                if each.step.table == table
+            ]
+        return self._statements[waiter, table]
+
     def _list_exclusions(self, table: str, holder: Transaction, waiter: Transaction) -> list[Term]:
         """Of two transactions that lock a row, the one that ends later locks it after the other.
 
@@ -277,9 +306,9 @@ class Database:
         held = [each for each in holder.statements if each.step.table == table]
         is_in_transaction, conflicts = waiter.step is not None, []
         ends_first = order.precedes(end, self.ends[waiter]) if is_in_transaction else FALSE
-        for statement in [each for each in waiter.statements if each.step.table == table]:
+        for statement, is_first_lock in self._list_statements(waiter, table):
             key, blockers = statement.key, []
-            if statement.locks_row != FALSE and is_in_transaction:
+            if is_first_lock and is_in_transaction:
                 blockers.append((statement.locks_row, holder.has_locked(table, key), ends_first))
             is_locking = FALSE if is_in_transaction else statement.locks_row
             for other in held if (is_locking, statement.awaits_writers) != (FALSE, FALSE) else ():

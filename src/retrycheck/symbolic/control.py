@@ -251,7 +251,7 @@ class Control:
         second: dict[Expression, SymbolicValue],
     ) -> None:
         merged, select_value = first | second, self.terms.select_value
-        for name, value in merged.items():
+        for name, value in merged.items() if first != second else ():
             first_value = first.get(name, NULL)
             if first_value is not value or name not in second:
                 merged[name] = select_value(condition, first_value, second.get(name, NULL))

@@ -1,7 +1,7 @@
 """The symbolic evaluation of expressions."""
 
 from collections.abc import Callable, Iterable, Mapping
-from typing import assert_never
+from typing import assert_never, cast
 
 from retrycheck.model.expressions import (
     Binary,
@@ -72,17 +72,16 @@ class ExpressionEvaluator:
         return self._terms.is_true(self.evaluate(expression, guard))
 
     def evaluate(self, expression: Expression, guard: Term = TRUE) -> SymbolicValue:
-        match expression:
-            case Constant():
-                return self._terms.create_literal(expression.value)
-            case Binary():
-                return self._evaluate_binary(expression, guard)
-            case Unary(operator="not"):
-                return wrap_condition(-self.evaluate_condition(expression.operand, guard))
-            case Unary():
-                return self._evaluate_binary(Binary("-", Constant(0), expression.operand), guard)
-            case _:
-                return self._evaluate_leaf(expression, guard)
+        # A test of `type` is several times as fast as a class pattern on these classes.
+        if type(expression) is Constant:
+            return self._terms.create_literal(expression.value)
+        if type(expression) is Binary:
+            return self._evaluate_binary(expression, guard)
+        if type(expression) is not Unary:
+            return self._evaluate_leaf(cast("Leaf", expression), guard)
+        if expression.operator == "not":
+            return wrap_condition(-self.evaluate_condition(expression.operand, guard))
+        return self._evaluate_binary(Binary("-", Constant(0), expression.operand), guard)
 
     def _evaluate_connective(self, expression: Binary, guard: Term) -> Term:
         """Evaluate `and`, `or`, `==` or `!=`."""
@@ -148,12 +147,12 @@ class StepEvaluator(ExpressionEvaluator):
     def _evaluate_name(self, leaf: Leaf, guard: Term) -> SymbolicValue:
         control = self._control
         match leaf:
+            case BindingMember() | Binding():
+                return control.bindings.get(leaf, NULL)
             case InputField():
                 return control.environment.get_field(leaf.name)
             case RowColumn():
                 return self.get_cell(leaf.name)
-            case Binding() | BindingMember():
-                return control.bindings.get(leaf, NULL)
             case Exists():
                 return wrap_condition(control.terms.is_true(control.bindings.get(leaf, NULL)))
             case Fresh():

@@ -94,6 +94,9 @@ class CellWrite(NamedTuple):
     value: SymbolicValue
 
 
+_UNASSIGNED = CellWrite(FALSE, NULL)
+
+
 @dataclass(eq=False, slots=True)
 class Statement:
     """A table statement.
@@ -116,6 +119,8 @@ class Statement:
     moment: Moment
     get_cell: Callable[[str], SymbolicValue] = lambda column: NULL
     nullable_key: Key = ()
+    # `get_cell` for a write that matches and commits. It needs `Transaction.commit`.
+    get_replaced_cell: Callable[[str], SymbolicValue] = lambda column: NULL
     is_inserted: Term = FALSE
     is_updated: Term = FALSE
     is_done: Term = FALSE
@@ -192,18 +197,19 @@ class Transaction:
 
     def find_cell(self, table: str, key: Key, column: str, count: int | None = None) -> CellWrite:
         """Return whether the first `count` writes of `table`, or all, assign the cell, and what."""
-        terms, writes = self.run.terms, self.writes.get(table, [])
-        count = len(writes) if count is None else count
-        history = self._cells.setdefault((table, key, column), [CellWrite(FALSE, NULL)])
+        terms, writes = self.run.terms, self.writes.get(table, ())
+        if not (count := len(writes) if count is None else count):
+            return _UNASSIGNED
+        history = self._cells.setdefault((table, key, column), [_UNASSIGNED])
         for write in writes[len(history) - 1 : count]:
-            is_assigned, value = history[-1]
+            cell = history[-1]
             if column in write.cells:
-                condition, new_value = write.cells[column]
+                (is_assigned, value), (condition, new_value) = cell, write.cells[column]
                 condition = terms.conjoin(condition, terms.equate_keys(key, write.key))
                 if is_assigned != FALSE:
                     new_value = terms.select_value(condition, new_value, value)
-                is_assigned, value = terms.disjoin(is_assigned, condition), new_value
-            history.append(CellWrite(is_assigned, value))
+                cell = CellWrite(terms.disjoin(is_assigned, condition), new_value)
+            history.append(cell)
         return history[count]
 
     def has_written(self, table: str, key: Key) -> Term:

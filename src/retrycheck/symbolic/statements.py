@@ -133,6 +133,9 @@ class _RowAccess:
             step, transaction, event, key, has_key, is_reached, moment, self._get_cell, nullable_key
         )
         evaluator.get_cell = self._get_cell
+        # Under MySQL, the result of the comparison decides whether the write is stored.
+        is_deferred = transaction.isolation == "read_committed"
+        self._statement.get_replaced_cell = self._read_at_commit if is_deferred else self._get_cell
         self._cells = dict(zip(self._table.key, key, strict=True))
         self._write_count = len(transaction.writes.get(step.table, ()))
         self._is_refreshed = self._is_superseded = self.is_refused = FALSE
@@ -175,14 +178,20 @@ class _RowAccess:
     def _get_cell(self, column: str) -> SymbolicValue:
         if column not in self._cells:
             statement, terms = self._statement, self._terms
-            value = self._read_cell(column)
+            value = self._read_cell(column, statement.moment)
             if column == EXISTENCE:
                 exists = terms.conjoin(statement.has_key, -self._is_missed, terms.is_true(value))
                 value = wrap_condition(exists)
             self._cells[column] = value
         return self._cells[column]
 
-    def _read_cell(self, column: str) -> SymbolicValue:
+    def _read_at_commit(self, column: str) -> SymbolicValue:
+        """A committed write has held the lock of its row, so all its writes can share one read."""
+        if column in self._cells:
+            return self._cells[column]
+        return self._read_cell(column, ((TRUE, self._statement.transaction.commit),))
+
+    def _read_cell(self, column: str, moment: Moment) -> SymbolicValue:
         statement, terms = self._statement, self._terms
         read_cell = self._control.environment.read_cell
         is_assigned, own_value = statement.transaction.find_cell(
@@ -193,7 +202,7 @@ class _RowAccess:
             return own_value
         # A unique index knows nothing of snapshots.
         is_indexed = isinstance(statement.step, syntax.Insert) and column == EXISTENCE
-        value = read_cell(statement, column, self._now if is_indexed else statement.moment)
+        value = read_cell(statement, column, self._now if is_indexed else moment)
         if self._is_refreshed != FALSE:
             latest = read_cell(statement, column, self._now)
             value = terms.select_value(self._is_refreshed, latest, value)
@@ -296,12 +305,12 @@ class _RowAccess:
 
 
 def is_row_changed(statement: Statement) -> Term:
-    """Return whether `statement`, assuming that it matches, changes its row."""
+    """Return whether `statement`, assuming that it matches and commits, changes its row."""
     terms = statement.event.run.terms
     if isinstance(statement.step, syntax.Delete):
         return TRUE
     differences = [
-        -terms.equate_values(value, statement.get_cell(name))
+        -terms.equate_values(value, statement.get_replaced_cell(name))
         for name, value in statement.assignments.items()
     ]
     return terms.disjoin(statement.is_inserted, *differences)

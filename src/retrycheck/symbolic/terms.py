@@ -53,6 +53,14 @@ class Terms:
         self._equalities: dict[tuple[Term, Term], Term] = {}
         self._functions: dict[tuple[Hashable, Sort, tuple[Sort, ...]], int] = {}
 
+    def release(self) -> None:
+        """Free all terms, after which no method works.
+
+        Attempts and their events form reference cycles that reach this object. The garbage
+        collector needs ten times as long for its tuples.
+        """
+        vars(self).clear()
+
     def _intern_node(self, node: Node, sort: Sort) -> Term:
         term = self._indexes.get(node)
         if term is None:

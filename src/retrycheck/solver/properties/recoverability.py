@@ -1,6 +1,6 @@
 """The violations of recoverability that need no total, and the number of recovery attempts."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from retrycheck.model.steps import Iteration, iter_steps, map_iterations
 from retrycheck.semantics.execution.state import FAILURE_LIMIT
@@ -14,8 +14,8 @@ from retrycheck.solver.refinement import ConcreteBaseline
 from retrycheck.symbolic.terms import FALSE, Term, convert_bool
 
 
-def find_short_unwinding(queries: Queries) -> int | None:
-    """Return an input that can have more attempts after faults stop than the formula has."""
+def iter_short_unwindings(queries: Queries) -> Iterator[int]:
+    """Yield each input that can have more attempts after faults stop than the formula has."""
     executions, problem = queries.executions, queries.problem
     for index, activities in enumerate(executions.recovering):
         can_retry = problem.runtimes[index].transitions.can_retry
@@ -23,8 +23,7 @@ def find_short_unwinding(queries: Queries) -> int | None:
         if can_retry and len(activities) < FAILURE_LIMIT * len(problem.inputs):
             is_exhausted = executions.is_exhausted(index, executions.final)
             if queries.solver.is_satisfiable(activities[-1].run.is_failed, -is_exhausted):
-                return index
-    return None
+                yield index
 
 
 def are_all_settled(executions: Executions) -> Term:

@@ -36,7 +36,7 @@ class Comparisons:
     def get_variable(self, comparison: Comparison) -> Term:
         return self._variables[comparison]
 
-    def equate_strings(self, left: Term, right: Term) -> Term:
+    def equate_terms(self, left: Term, right: Term) -> Term:
         return self._get_literal(True, *self._terms.combine_sums(left, right, -1))
 
     def normalize_sum(

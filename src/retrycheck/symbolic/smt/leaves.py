@@ -6,9 +6,12 @@ from collections.abc import Callable
 from retrycheck.symbolic.smt.arithmetic import Arithmetic, Facts
 from retrycheck.symbolic.smt.clauses import Clause
 from retrycheck.symbolic.smt.comparisons import Comparison, Comparisons
+from retrycheck.symbolic.smt.congruences import Congruences
 from retrycheck.symbolic.smt.valuations import Valuation
 from retrycheck.symbolic.terms import TRUE, Term, Terms
 
+# Most solvers end before this many models, and would not use an anticipated lemma.
+_MIN_ANTICIPATION_COUNT = 20
 # For each string, those that equal it, each with the comparison that says so.
 _Graph = dict[Term, list[tuple[Term, Comparison]]]
 
@@ -25,6 +28,8 @@ class Leaves:
         self.arithmetic = Arithmetic()
         self.classes: dict[Term, Term] = {}
         self._comparisons = Comparisons(terms, clauses)
+        self._congruences = Congruences(terms, self._comparisons, clauses)
+        self._conflict_count = 0
         self._added = {TRUE}
         self._ground_strings: list[tuple[Term, Comparison]] = []
         self._ground_integers: list[tuple[Term, Comparison]] = []
@@ -57,28 +62,38 @@ class Leaves:
         # The literal of the model that a ground comparison stems from, if it is not its own.
         sources: dict[Comparison, Term] = {}
 
-        def explain_fact(fact: Comparison) -> Term:
-            source = sources.get(fact) or model[comparisons.get_variable(fact) - 1]
-            return comparisons.follow_splits(source, model)
+        def get_source(fact: Comparison) -> Term:
+            return sources.get(fact) or model[comparisons.get_variable(fact) - 1]
 
-        is_consistent = True
+        def explain_fact(fact: Comparison) -> Term:
+            return comparisons.follow_splits(get_source(fact), model)
+
+        is_consistent, agreeing = True, []
         for variable, (is_equality, constant, summands) in self._conditional:
             resolved = valuation.resolve_sum(constant, summands)
             ground, sign = comparisons.normalize_sum(is_equality, *resolved)
             literal = model[variable - 1]
             is_true = sign * literal > 0
-            if ground is not None:
-                facts = integers if sorts[summands[0][0]] == "Int" else strings
-                if ground not in facts:
-                    facts[ground], sources[ground] = is_true, literal
-                if facts[ground] == is_true:
-                    continue
-                explain_fact(ground)
-            elif is_true:
+            if ground is None:
+                if not is_true:
+                    is_consistent = False
+                    comparisons.follow_splits(literal, model)
                 continue
-            comparisons.follow_splits(literal, model)
-            is_consistent = False
+            facts = integers if sorts[summands[0][0]] == "Int" else strings
+            if (fact := facts.get(ground)) is None:
+                facts[ground], sources[ground] = is_true, literal
+            elif fact == is_true:
+                agreeing.append((variable, ground))
+            else:
+                is_consistent = False
+                if not self._congruences.add_lemma(variable, abs(get_source(ground)), valuation):
+                    explain_fact(ground)
+                    comparisons.follow_splits(literal, model)
         if not self._check_strings(strings, explain_fact) or not is_consistent:
+            self._conflict_count += 1
+            if self._conflict_count > _MIN_ANTICIPATION_COUNT:
+                pairs = [(variable, abs(get_source(ground))) for variable, ground in agreeing]
+                self._congruences.anticipate_lemmas(pairs, valuation)
             return False
         conflicts = self.arithmetic.find_conflicts(integers)
         self._clauses += [tuple([-explain_fact(each) for each in core]) for core in conflicts]
@@ -103,7 +118,7 @@ class Leaves:
             if not is_true and classes.get(left, left) == classes.get(right, right):
                 conflicts.append((left, right))
                 explain_fact(comparison)
-        equate = self._comparisons.equate_strings
+        equate = self._comparisons.equate_terms
         for left, right in conflicts:
             parents, node = _find_parents(graph, left), right
             while node != left:
