@@ -24,13 +24,15 @@ class SearchLimits(Value, frozen=True):
 
     `leaf_count` counts the cubes into which the list is divided, searched or not. `state_count`
     counts the kernel's states. `solver_resource_count` is in the solver's resource units, for one
-    task. With `ends_search`, the first list that reaches a limit ends the search.
+    task. With `ends_search`, the first list that reaches a limit ends the search. With
+    `needs_one_violation`, a task of the solver looks for no further one.
     """
 
     leaf_count: int = 1_000_000
     state_count: int | None = None
     solver_resource_count: int = 600_000_000
     ends_search: bool = False
+    needs_one_violation: bool = False
 
     def describe_leaf_limit(self, size_hint: str) -> str:
         causes = f", which multiply mostly by {size_hint}" if size_hint else ""
@@ -52,16 +54,6 @@ class SearchLimits(Value, frozen=True):
 # A trial of the kernel, which a wide handler leaves after about 0.2 s.
 TRIAL_LIMITS = SearchLimits(leaf_count=3_000, ends_search=True)
 FULL_LIMITS = SearchLimits()
-
-
-class ScenarioSearch(Value, frozen=True):
-    """The search of `slice`, with exactly the facts that it lists, under `semantics`."""
-
-    slice: Slice
-    semantics: Semantics
-    use_reductions: bool
-    engine: EngineName = "kernel"
-    limits: SearchLimits = FULL_LIMITS
 
 
 class SearchTask(Value, frozen=True, array_like=True):
@@ -101,6 +93,30 @@ class ExplorationSummary(Value, frozen=True, array_like=True, gc=False):
     fault: str | None = None
     further_violations: tuple[Trace, ...] = ()
     exhausting_findings: tuple[FindingKey, ...] = ()
+
+
+class SearchPreparation(Value, frozen=True):
+    """What each worker would compute before its first task of a search by the solver.
+
+    `input_lists` has the members of each `InputList`. `summary` is that of a single input.
+    """
+
+    input_lists: tuple[tuple[tuple[str, ...], tuple[int, ...]], ...]
+    summary: ExplorationSummary | None
+
+
+class ScenarioSearch(Value, frozen=True):
+    """The search of `slice`, with exactly the facts that it lists, under `semantics`.
+
+    `preparation` follows from the other members, and is no part of the search's key.
+    """
+
+    slice: Slice
+    semantics: Semantics
+    use_reductions: bool
+    engine: EngineName = "kernel"
+    limits: SearchLimits = FULL_LIMITS
+    preparation: SearchPreparation | None = None
 
 
 class CoveredList(Value, frozen=True, array_like=True):
