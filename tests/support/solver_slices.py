@@ -170,7 +170,7 @@ class _Handler:
         self._strings = ["input.id", "fresh()", "input.note"]
         self._keys = ["input.order"] * 6 + ["input.id", "input.note"]
         self._binding_count = 0
-        self._is_in_transaction = False
+        self._is_in_transaction = self._has_relock = False
 
     def generate_body(self, max_length):
         steps = self._generate_block(max_length, 0)
@@ -373,8 +373,9 @@ class _Handler:
 
     def _generate_relock(self, depth):
         """Several statements of one transaction on one row, of which the first may lock it."""
-        if self._is_in_transaction:
-            return self._generate_write(depth)
+        if self._is_in_transaction or self._has_relock:
+            return self._generate_read(depth)
+        self._has_relock = True
         choice, table, key = self._rng.choice, self._tables[0], self._rng.choice(self._keys)
         row, name = {"key": key}, self._create_binding()
         increment = {"update": table, "set": {"n": "row.n + 1"}} | row
