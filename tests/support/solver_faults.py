@@ -108,7 +108,10 @@ FAULTS = {
         "solver.timelines", "condition, -terms.disjoin(*newer)", "condition", "races", 6
     ),
     "absent_row_is_locked": Fault(
-        "solver.tables", "first if is_locked and", "first if", "relocks", 40
+        "solver.tables",
+        "first if is_locked and",
+        "first if",
+        "solver/row_appears_after_empty_lock.yaml",
     ),
     "write_replaces_first_value": Fault(
         "symbolic.statements", "_statement.transaction.commit", "_control.run.start", "relocks"
