@@ -41,7 +41,7 @@ that only a miss reaches lost two proofs of 114 models, whose second write takes
 
 That hazard knew only the match of a write, and a test from the user documents got four proofs past it: a read before the write in one activity, a lookup before the call,
 `on_duplicate` and a `bookkeeping` callee. It now has a definition: no answer that can differ because its own activity has run before may decide the result,
-by data or by a condition. A result that is stored by hand is still followed only from a match or a callee's status.
+by data or by a condition. Variants then showed a token that the activity generates, and a read that a later write stores by hand; both are covered. A stored lookup or `on_duplicate` is not.
 
 A fifth looked alike, and had nothing to do with `durable`. A caller did its work if a returned *value* equalled its token, and the repeat returned another. The totals of recoverability
 record the status of an applied call, but no value, so a run without faults could have had that answer too. Adding values to the totals would change three engines. Instead, work

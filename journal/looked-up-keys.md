@@ -71,3 +71,7 @@ lacks its externals, and a dependency on them would repeat more work for an edit
 
 No labelled verdict changed, and half a generated company has 46 resolved operations before and after. Arithmetic on a stored value, such as `head.version + 1`, stays unresolved on purpose:
 it draws a new number, and resolving it would make each second append conflict.
+
+A lost update on the row of a charge's *customer* was still proven, since two applied calls are assumed to return different values. A new value cannot name an existing row, so a
+member under which the operation inserts nothing is now also checked as equal in two calls. An inbox under such a member has the very steps of a correct one under the charge's
+identifier. It stays proven, with the assumption `distinct-results`: only a declaration on the external could tell them apart, and none was added.

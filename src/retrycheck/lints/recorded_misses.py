@@ -7,9 +7,9 @@ attempts agree, but a caller never hears of the work.
 from collections.abc import Callable, Iterable, Iterator
 
 from retrycheck.analysis.cell_accesses import get_assignments
-from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
+from retrycheck.analysis.data_flows import DataFlow, Use, is_marked_as_work
 from retrycheck.analysis.reachability import collect_reached_steps
-from retrycheck.model.expressions import Binding, BindingMember, Expression, RowColumn
+from retrycheck.model.expressions import Binding, BindingMember, Expression, Fresh, RowColumn
 from retrycheck.model.plain_forms import has_history
 from retrycheck.model.steps import (
     Call,
@@ -41,13 +41,7 @@ def iter_recorded_misses(
         return
     sources = _list_recorded_sources(profile, name, profile.get_data_flow)
     for step in footprint.steps:
-        is_stored = (
-            isinstance(step, Write)
-            and step.binding
-            and _can_miss_repeat(flow := profile.get_data_flow(name), step)
-            and _can_return_rows(flow, _iter_stored_misses(flow, step))
-        )
-        if is_stored or (
+        if _is_stored_for_result(profile, name, step) or (
             step in sources and _can_see_own_effect(relations, profile.get_data_flow(name), step)
         ):
             target = get_step_target(step)
@@ -104,7 +98,47 @@ def _list_recorded_sources(
         return []
     flow = get_flow(name)
     returns = (step for step in flow.steps if isinstance(step, Return))
-    return [source for step in returns for source in flow.list_dependencies(step)]
+    sources = [source for step in returns for source in flow.list_dependencies(step)]
+    # A repeat generates another value, and so asks whether this write has stored an earlier one.
+    return sources + [
+        step
+        for let in sources
+        if isinstance(let, Let) and Fresh in map(type, flow.iter_nodes(get_expressions(let)))
+        for step in _list_activity_steps(flow, let)
+        if isinstance(step, Write) and flow.depends_on(step, let)
+    ]
+
+
+def _list_activity_steps(flow: DataFlow, step: Step) -> list[Step]:
+    """Return the steps of the outermost transaction or lock around `step`, if any."""
+    blocks = (list(iter_steps(s.steps)) for s in flow.steps if isinstance(s, Transaction | Lock))
+    return next((block for block in blocks if step in block), [])
+
+
+def _is_stored_for_result(profile: ServiceProfile, name: str, step: Step) -> bool:
+    """Tell whether a later transaction stores an answer that a repeat of `step` can change."""
+    if not (isinstance(step, Write | Read) and step.binding):
+        return False
+    flow = profile.get_data_flow(name)
+    if isinstance(step, Write):
+        is_changed = _can_miss_repeat(flow, step)
+        return is_changed and _can_return_rows(flow, _iter_stored_misses(flow, step))
+    writes = [other for other in flow.steps[step.index :] if isinstance(other, Write)]
+    effect = next((write for write in writes if write.table == step.table), None)
+    return effect is not None and _can_return_rows(
+        flow,
+        (
+            write
+            for write in writes[writes.index(effect) :]
+            if write.table != step.table and not flow.share_transaction(effect, write)
+            if any(use.step_index == step.index for use in _collect_stored_uses(flow, write))
+        ),
+    )
+
+
+def _collect_stored_uses(flow: DataFlow, write: Write) -> set[Use]:
+    inserted = write.values.values() if isinstance(write, Insert) else ()
+    return flow.collect_uses((*inserted, *get_assignments(write).values()))
 
 
 def _can_see_own_effect(relations: Relations, flow: DataFlow, step: Step) -> bool:
@@ -115,13 +149,11 @@ def _can_see_own_effect(relations: Relations, flow: DataFlow, step: Step) -> boo
         return not step.calls_operation and bool(relations.externals[step.target].on_duplicate)
     if not isinstance(step, Read | PrefixRead | Lookup):
         return False
-    blocks = (list(iter_steps(s.steps)) for s in flow.steps if isinstance(s, Transaction | Lock))
-    activity = next((block for block in blocks if step in block), ())
     return any(
         isinstance(other, Write | Call)
         and other.index > step.index
         and get_step_target(other) == get_step_target(step)
-        for other in activity
+        for other in _list_activity_steps(flow, step)
     )
 
 
