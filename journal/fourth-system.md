@@ -26,8 +26,8 @@ counted, because its faulty half skipped the work without any fault too. The aim
 | A `durable` callee records that its own effect was already there: by a read or a `lookup` in the same activity, `on_duplicate`, a `bookkeeping` call, or a flag that selects a value | 6 | unknown |
 | An inbox is keyed by the answer of a `read_only` external | 1 | unknown |
 | The guard of `refunded <= captured` keeps only the last refund, which takes three refunds | 1 | disproven |
-| A `durable` callee stores a `fresh()` token in one activity, and a later one compares it; a plain callee stores in a later write what it read before its insert | 2 | proven |
-| A lost update, a coarse inbox or a `once_per` on a member of a `by_key` result, such as the customer of a charge | 3 | proven, by the assumption that two applied calls return different values |
+| A `durable` callee stores a `fresh()` token in one activity, and a later one compares it; a plain callee stores in a later write what it read before its insert | 2 | unknown |
+| A lost update, a coarse inbox or a `once_per` on a member of a `by_key` result, such as the customer of a charge | 3 | the first is unknown; the others are proven, by the assumption that two applied calls return different values |
 | Two orders send their customer as the identity of a request | 1 | proven, by the documented assumption that inputs with one identity need one effect |
 
 The quickest way to confirm such a case was a flow with `final_state: row.held == row.sent`. It disproved each of the three recorded answers to which it was added, and proved their repairs. So the lints

@@ -1,0 +1,33 @@
+# Two orders have one card, which gets two bonuses.
+# expected failure: Two applied calls are assumed to return different values.
+# expect bank/once_per: not_proven
+externals:
+  vault: {idempotency: by_key, once_per: o}
+  bank: {idempotency: by_key, once_per: card}
+topics:
+  signed:
+    fields: {o: string}
+    identity: [o]
+services:
+  u:
+    operations:
+      signup:
+        request:
+          fields: {o: string}
+          identity: [o]
+        steps:
+        - publish: signed
+          values: {o: input.o}
+  p:
+    operations:
+      bonus:
+        subscribe: signed
+        steps:
+        - {call: vault, key: input.o, as: d}
+        - call: bank
+          key: input.o
+          values: {card: d.fingerprint}
+runtime:
+  operations:
+    u.signup: {routing: round_robin}
+    p.bonus: {routing: round_robin, delivery: at_least_once}
