@@ -24,9 +24,10 @@ over 1 s, so the generator does not show this problem. The 43 that did not finis
 |---|---|
 | A rule for an operation and its continuations | The baseline runs a continuation only after its parent has returned. The merged attempt of the rules may crash to free a lock, and completing it in place adds writes that others observe. No sound argument was found. |
 | Compare only the steps after the send with the subscriber | Built first. Another publisher's copy can overtake an *earlier* write, so the repair `continuation_foreign_copy_fix` lost its continuation and was disproven. All statements are compared now. |
+| Compare the columns alone | Built second, and **a wrong proof.** On random pairs of a publisher and a subscriber, 57 of 487 decided obligations that it proved were disproven with the continuation, and some of those models had no finding left. One side failed on every attempt, which its own check skips. Now each side must be unable to fail by itself. |
 | Drop each commuting subscriber by itself | Its own continuations can conflict with the first operation. So all are dropped or none. |
 
-The new definition gives what the old one gave for the same model with the table split by columns. Of all test models, it changes the continuations of only the four in `continuation_blocks_every_run`.
+Of all test models, the definition changes the continuations of only the four in `continuation_blocks_every_run`.
 
 ## Still slow
 

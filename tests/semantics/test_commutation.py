@@ -18,15 +18,26 @@ def send_if(condition):
     return {"if": condition, "then": {"publish": "notices", "values": {"id": "input.id"}}}
 
 
+def fail_if(condition):
+    return {"if": condition, "then": {"fail": "refused"}}
+
+
 ADD = update(a="row.a + 1")
 ADD_TO_COPY = update(a="found.a + 2")
 LOCKED_READ = READ | {"for_update": True}
+LOCK = {"lock": "row", "lifetime": "session", "steps": [ADD]} | KEY
 CASES = {
     "other_columns": ([update(a=1)], [update(b=1)], False),
     "additions": ([ADD], [update(a="row.a - 2")], False),
     "addition_to_locked_copy": ([ADD], [{"transaction": [LOCKED_READ, ADD_TO_COPY]}], False),
     "appends": ([APPEND], [APPEND], False),
     "read_of_other_column": ([ADD], [READ, send_if("found.b > 0")], False),
+    "failing_publisher": ([READ, fail_if("found.b > 0"), ADD], [ADD], True),
+    "failing_subscriber": ([ADD], [READ, fail_if("found.b > 0"), ADD], True),
+    "conflicting_insert": ([ADD], [{"insert": "marks"} | KEY, ADD], True),
+    "sum_of_absent_row": ([ADD], [READ | {"read": "marks"}, update(b="found.n + 1")], True),
+    "failure_at_busy_lock": ([ADD], [LOCK | {"on_busy": {"fail": "busy"}}], False),
+    "return_at_busy_lock": ([ADD], [LOCK | {"on_busy": {"return": "ok"}}], True),
     "assignments": ([update(a=1)], [update(a=2)], True),
     "addition_and_assignment": ([ADD], [update(a=0)], True),
     "addition_to_unlocked_copy": ([ADD], [READ, ADD_TO_COPY], True),
@@ -50,7 +61,8 @@ def test_subscriber_continues_only_if_it_can_notice_the_order(name):
     message = {"fields": {"id": "string"}, "identity": "id"}
     publish = {"publish": "jobs", "values": {"id": "input.id"}}
     tables = {
-        "rows": {"key": "id", "columns": {"a": "int", "b": "int"}},
+        "rows": {"key": "id", "columns": {"a": "int", "b": "int"}, "initial": "present"},
+        "marks": {"key": "id", "columns": {"n": "int"}},
         "log": {"key": "id", "unique": False},
     }
     operations = {

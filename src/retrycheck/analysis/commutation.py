@@ -6,14 +6,20 @@ from typing import Literal, NamedTuple
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import (
     Binary,
+    Binding,
     BindingMember,
+    Constant,
     Expression,
     Fresh,
+    InputField,
     RowColumn,
+    Unary,
     iter_nodes,
 )
 from retrycheck.model.steps import (
+    Fail,
     Insert,
+    Lock,
     PrefixRead,
     Read,
     Step,
@@ -21,6 +27,7 @@ from retrycheck.model.steps import (
     Transaction,
     Update,
     get_expressions,
+    get_step_target,
     iter_steps,
 )
 
@@ -51,6 +58,57 @@ def collect_accesses(operation: Operation, tables: Mapping[str, Table]) -> set[C
     return {access for step in steps for access in analysis.iter_accesses(step)}
 
 
+def can_end_unfinished(operation: Operation, tables: Mapping[str, Table]) -> bool:
+    """Tell whether an input may fail on every attempt, or give up at a busy lock.
+
+    If every run fails, its own check has no baseline, and only one with the other side shows that.
+    """
+    steps = list(iter_steps(operation.steps))
+    handlers = [
+        step.on_busy for step in steps if isinstance(step, Lock) and step.on_busy is not None
+    ]
+    if not all(len(block) == 1 and isinstance(block[0], Fail) for block in handlers):
+        return True
+
+    def can_be_null(step: Step, value: Expression) -> bool:
+        match value:
+            case InputField(name):
+                return operation.input.fields[name].optional
+            case RowColumn(name):
+                return _is_optional(tables[get_step_target(step)], name)
+            case BindingMember(binding, name):
+                return not all(
+                    isinstance(read, Read)
+                    and tables[read.table].initial == "present"
+                    and not _is_optional(tables[read.table], name)
+                    for read in steps
+                    if getattr(read, "binding", None) == binding
+                )
+        return isinstance(value, Binding) or value == Constant(None)
+
+    def can_fail(step: Step) -> bool:
+        if isinstance(step, Insert) and step.on_conflict == "fail" and not _is_append(step, tables):
+            return True
+        return (isinstance(step, Fail) and (step,) not in handlers) or any(
+            can_be_null(step, operand)
+            for node in iter_nodes(get_expressions(step))
+            if isinstance(node, Unary | Binary) and node.operator in ("+", "-")
+            for operand in iter_nodes([node])
+        )
+
+    return any(map(can_fail, steps))
+
+
+def _is_optional(table: Table, column: str) -> bool:
+    type_ = table.columns.get(column)
+    initial_values = table.initial_values.get(column, ())
+    return type_ is not None and (type_.optional or None in (*type_.literals, *initial_values))
+
+
+def _is_append(step: Insert, tables: Mapping[str, Table]) -> bool:
+    return not tables[step.table].unique or Fresh in map(type, step.key)
+
+
 class _AccessAnalysis:
     def __init__(self, operation: Operation, tables: Mapping[str, Table]) -> None:
         self._tables = tables
@@ -72,8 +130,7 @@ class _AccessAnalysis:
         }
 
     def iter_accesses(self, step: TableStatement | PrefixRead) -> Iterator[ColumnAccess]:
-        table = self._tables[step.table]
-        if isinstance(step, Insert) and (not table.unique or Fresh in map(type, step.key)):
+        if isinstance(step, Insert) and _is_append(step, self._tables):
             yield ColumnAccess(step.table, _EXISTENCE, "add")
             return
         # Each other statement reads the existence, so it conflicts with an insert or a delete.

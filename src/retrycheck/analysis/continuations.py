@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Iterable, Mapping, Set
 
-from retrycheck.analysis.commutation import can_commute, collect_accesses
+from retrycheck.analysis.commutation import can_commute, can_end_unfinished, collect_accesses
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import Constant, RowColumn, iter_subexpressions
 from retrycheck.model.steps import (
@@ -41,6 +41,8 @@ def _can_order_matter(
     """Subscribers that commute with each statement of `source` cannot notice an overtaking."""
     written_tables = {step.table for step in iter_steps(source.steps) if isinstance(step, Write)}
     if any(other.poll for other in consumers) or any(tables[n].final_state for n in written_tables):
+        return True
+    if any(can_end_unfinished(each, tables) for each in (source, *consumers)):
         return True
     accesses = collect_accesses(source, tables)
     return not all(can_commute(accesses, collect_accesses(other, tables)) for other in consumers)
