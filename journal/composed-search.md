@@ -83,6 +83,14 @@ the later amounts are now measured apart. That failed in turn if the one large a
 These searches have no faults, and run only for an amount that is no literal. A guard at the limit costs three, and a lower one a bisection.
 No labelled proof was lost.
 
+## Sums that need three roots, and sums that go down
+
+A guard that stores only the latest amount passes any two roots, and an independent pair was proven. Raising the bound to three for each flow with amounts took 5 to 10 times as long, since each
+search for an amount repeats all lists. So three roots without a fault are searched once, after the proof, and only a violation counts. That added up to 1 s to 15 of 16 models, and 4 s to one.
+
+A stored sum that releases lower again is unknown, because its later values include some that no counts explain. Omitting them if a field has no `max` was **a wrong proof:** an `if` can cap the
+amount, and a conjunction reaches both sides of its `if` without the comparison ever changing. It needs marks for each comparison, which the kernel lacks.
+
 ## What followed
 
 [callees-and-cuts.md](callees-and-cuts.md) has callees, the cut and further findings. Before the cut, with `once_per` by a name on each

@@ -24,7 +24,7 @@ over 1 s, so the generator does not show this problem. The 43 that did not finis
 |---|---|
 | A rule for an operation and its continuations | The baseline runs a continuation only after its parent has returned. The merged attempt of the rules may crash to free a lock, and completing it in place adds writes that others observe. No sound argument was found. |
 | Compare only the steps after the send with the subscriber | Built first. Another publisher's copy can overtake an *earlier* write, so the repair `continuation_foreign_copy_fix` lost its continuation and was disproven. All statements are compared now. |
-| Compare the columns alone | Built second, and **a wrong proof.** On random pairs of a publisher and a subscriber, 57 of 487 decided obligations that it proved were disproven with the continuation, and some of those models had no finding left. One side failed on every attempt, which its own check skips. Now each side must be unable to fail by itself. |
+| Compare the columns alone | Built second, and **a wrong proof.** On random pairs of a publisher and a subscriber, 57 of 487 decided obligations that it proved were disproven with the continuation, and some of those models had no finding left. One side failed on every attempt, which its own check skips. Now each side must be unable to fail by itself. Of 432 further ones, 8 still differ, and each of those models has another finding. A review by a model then found a subscriber that looks up the publisher's later call, so externals count too. Peers that carry a value from one side to the other were added by reasoning. |
 | Drop each commuting subscriber by itself | Its own continuations can conflict with the first operation. So all are dropped or none. |
 
 Of all test models, the definition changes the continuations of only the four in `continuation_blocks_every_run`.

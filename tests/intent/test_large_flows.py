@@ -1,10 +1,8 @@
 """The size of the search of a saga, and what it does not depend on."""
 
 import json
-from pathlib import Path
 
 import pytest
-import yaml
 
 from benchmarks.flows import iter_models
 from retrycheck.model.loader import ModelLoader
@@ -220,21 +218,3 @@ def test_added_step_changes_the_task_only_if_it_can_influence_a_count(step, is_k
     _, task = decide_saga(document)
     document["services"]["stage1"]["operations"]["run"]["steps"].insert(0, step)
     assert (decide_saga(document)[1] != task) == is_kept
-
-
-@pytest.mark.parametrize(
-    ("amount_type", "is_tested", "has_later_rows"),
-    [({"min": 1}, True, False), ({"min": 1, "max": 9}, True, True), ({"min": 1}, False, True)],
-    ids=["any amount", "small amounts", "ignored miss"],
-)
-def test_stored_sum_starts_from_later_values_only_if_no_root_reaches_its_limit(
-    amount_type, is_tested, has_later_rows
-):
-    document = yaml.safe_load(Path(__file__).with_name("released_allowance.yaml").read_text())
-    spend = document["services"]["w"]["operations"]["spend"]
-    spend["request"]["fields"]["amount"] = {"int": amount_type}
-    spend["steps"][0]["transaction"][-1]["if"] = "w" if is_tested else "n"
-    executor = RecordingExecutor()
-    run_model(load_document(document), select=("d/*",), executor=executor)
-    (task,) = executor.tasks
-    assert task.slice.composition.has_later_rows == has_later_rows

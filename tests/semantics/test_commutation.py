@@ -38,6 +38,7 @@ CASES = {
     "sum_of_absent_row": ([ADD], [READ | {"read": "marks"}, update(b="found.n + 1")], True),
     "failure_at_busy_lock": ([ADD], [LOCK | {"on_busy": {"fail": "busy"}}], False),
     "return_at_busy_lock": ([ADD], [LOCK | {"on_busy": {"return": "ok"}}], True),
+    "shared_external": ([ADD, {"call": "psp"} | KEY], [ADD, {"call": "psp"} | KEY], True),
     "assignments": ([update(a=1)], [update(a=2)], True),
     "addition_and_assignment": ([ADD], [update(a=0)], True),
     "addition_to_unlocked_copy": ([ADD], [READ, ADD_TO_COPY], True),
@@ -55,9 +56,7 @@ CASES = {
 }
 
 
-@pytest.mark.parametrize("name", CASES)
-def test_subscriber_continues_only_if_it_can_notice_the_order(name):
-    later_steps, subscriber_steps, is_continuation = CASES[name]
+def has_continuation(later_steps, subscriber_steps, peer_steps=()):
     message = {"fields": {"id": "string"}, "identity": "id"}
     publish = {"publish": "jobs", "values": {"id": "input.id"}}
     tables = {
@@ -68,13 +67,25 @@ def test_subscriber_continues_only_if_it_can_notice_the_order(name):
     operations = {
         "start": {"request": message, "steps": [publish, *later_steps]},
         "work": {"subscribe": "jobs", "steps": subscriber_steps},
+        "peer": {"request": message, "steps": list(peer_steps) or {"return": "ok"}},
     }
     document = {
         "topics": {"jobs": message, "notices": message},
+        "externals": {"psp": {"idempotency": "by_key"}},
         "services": {"app": {"tables": tables, "operations": operations}},
     }
     service = load_document(document).model.services["app"]
-    start, work = service.operations["app.start"], service.operations["app.work"]
-    assert (
-        find_continuations(start, (start, work), service.tables) == ["app.work"] * is_continuation
-    )
+    operations = service.operations
+    return bool(find_continuations(operations["app.start"], operations.values(), service.tables))
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_subscriber_continues_only_if_it_can_notice_the_order(name):
+    later_steps, subscriber_steps, is_continuation = CASES[name]
+    assert has_continuation(later_steps, subscriber_steps) == is_continuation
+
+
+def test_subscriber_continues_if_a_peer_passes_the_write_on():
+    subscriber_steps = [READ, send_if("found.b > 0")]
+    assert not has_continuation([ADD], subscriber_steps, [update(b=1)])
+    assert has_continuation([ADD], subscriber_steps, [update(b="row.a")])

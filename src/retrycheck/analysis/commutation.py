@@ -17,9 +17,11 @@ from retrycheck.model.expressions import (
     iter_nodes,
 )
 from retrycheck.model.steps import (
+    Call,
     Fail,
     Insert,
     Lock,
+    Lookup,
     PrefixRead,
     Read,
     Step,
@@ -31,12 +33,16 @@ from retrycheck.model.steps import (
     iter_steps,
 )
 
-# No column has this name.
+# No column has these names.
 _EXISTENCE = "exists()"
+_STORED_CALLS = "calls()"
 
 
 class ColumnAccess(NamedTuple):
-    """Two accesses of one column commute if both `read`, or both `add`."""
+    """Two accesses of one column commute if both `read`, or both `add`.
+
+    An external or a callee counts as a table.
+    """
 
     table: str
     column: str
@@ -55,7 +61,9 @@ def collect_accesses(operation: Operation, tables: Mapping[str, Table]) -> set[C
     """The result has no keys, since any two rows of a table may be the same."""
     analysis = _AccessAnalysis(operation, tables)
     steps = (s for s in iter_steps(operation.steps) if isinstance(s, TableStatement | PrefixRead))
-    return {access for step in steps for access in analysis.iter_accesses(step)}
+    calls = (s for s in iter_steps(operation.steps) if isinstance(s, Call | Lookup))
+    accesses = {access for step in steps for access in analysis.iter_accesses(step)}
+    return accesses | {ColumnAccess(call.target, _STORED_CALLS, "assign") for call in calls}
 
 
 def can_end_unfinished(operation: Operation, tables: Mapping[str, Table]) -> bool:

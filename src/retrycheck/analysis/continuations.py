@@ -7,6 +7,7 @@ from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import Constant, RowColumn, iter_subexpressions
 from retrycheck.model.steps import (
     Call,
+    Lookup,
     PrefixRead,
     Publish,
     Step,
@@ -31,21 +32,27 @@ def find_continuations(
                 found.add(other.name)
                 pending.append(other)
     found.remove(operation.name)
-    consumers = [other for other in service_operations if other.name in found]
-    return sorted(found) if found and _can_order_matter(operation, consumers, tables) else []
+    can_matter = found and _can_order_matter(operation, found, service_operations, tables)
+    return sorted(found) if can_matter else []
 
 
 def _can_order_matter(
-    source: Operation, consumers: Collection[Operation], tables: Mapping[str, Table]
+    source: Operation,
+    names: Set[str],
+    operations: Collection[Operation],
+    tables: Mapping[str, Table],
 ) -> bool:
-    """Subscribers that commute with each statement of `source` cannot notice an overtaking."""
+    """Subscribers cannot notice an overtaking if they commute with all that `source` can affect."""
+    consumers = [other for other in operations if other.name in names]
     written_tables = {step.table for step in iter_steps(source.steps) if isinstance(step, Write)}
     if any(other.poll for other in consumers) or any(tables[n].final_state for n in written_tables):
         return True
     if any(can_end_unfinished(each, tables) for each in (source, *consumers)):
         return True
-    accesses = collect_accesses(source, tables)
-    return not all(can_commute(accesses, collect_accesses(other, tables)) for other in consumers)
+    own = collect_accesses(source, tables)
+    others = [collect_accesses(other, tables) for other in operations if other.name != source.name]
+    affected = own.union(*(accesses for accesses in others if not can_commute(own, accesses)))
+    return not all(can_commute(affected, collect_accesses(other, tables)) for other in consumers)
 
 
 def _is_continued_by(source: Operation, consumer: Operation, final_tables: Set[str]) -> bool:
@@ -64,11 +71,14 @@ def _is_continued_by(source: Operation, consumer: Operation, final_tables: Set[s
         for step in iter_steps(consumer.steps)
         if isinstance(step, TableStatement | PrefixRead)
     }
+    externals = {step.target for step in iter_steps(consumer.steps) if isinstance(step, Lookup)}
     times = map_effect_times(source)
     first_send_time = min(times[step.index] for step in feeding_steps)
     return any(
-        isinstance(step, Write) and step.table in tables and times[step.index] > first_send_time
+        (isinstance(step, Write) and step.table in tables)
+        or (isinstance(step, Call) and step.target in externals)
         for step in iter_steps(source.steps)
+        if times[step.index] > first_send_time
     )
 
 

@@ -158,7 +158,7 @@ class ServiceProfile:
                 for other in self._consumers
             )
             names = (
-                find_continuations(operation, self._consumers, self.service.tables)
+                find_continuations(operation, self.service.operations.values(), self.service.tables)
                 if can_feed
                 else ()
             )

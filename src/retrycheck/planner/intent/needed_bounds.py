@@ -6,16 +6,13 @@ from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
-    Binary,
-    Binding,
     Constant,
     InputField,
     RowColumn,
-    Unary,
     iter_nodes,
 )
 from retrycheck.model.intent import Flow
-from retrycheck.model.steps import If, Write, iter_steps
+from retrycheck.model.steps import Write, iter_steps
 from retrycheck.planner.intent.cuts import Counts
 from retrycheck.semantics.bounds.counter_starts import collect_column_uses
 from retrycheck.semantics.bounds.counters import get_updates
@@ -68,8 +65,6 @@ def find_stored_limits(slice_: Slice, operations: Mapping[str, Operation]) -> St
         if not (use.is_limited_counter and starts):
             continue
         step_count = 1 + max(min(abs(limit - s) for s in starts) for limit in use.thresholds)
-        if step_count > MAX_RAISED_INPUT_BOUND and _has_free_amount(operations, table, column):
-            continue
         counts_attempts = all(_iter_own_row_flags(operations, table, column))
         if step_count > (_MAX_RAISED_FAULT_BOUND if counts_attempts else MAX_RAISED_INPUT_BOUND):
             is_too_far = True
@@ -91,24 +86,3 @@ def _iter_own_row_flags(
                 if not isinstance(value, Constant):
                     identity = map(InputField, operation.input.identity)
                     yield operation.poll is not None or set(identity) <= set(step.key)
-
-
-def _has_free_amount(operations: Mapping[str, Operation], table: str, column: str) -> bool:
-    """Tell whether one input may take the counter to its limit, and an `if` shows that it has.
-
-    A proof needs both sides of each `if`. If the amounts are too small for that, it starts from the
-    later values after all.
-    """
-    has_free_amount = False
-    for operation in operations.values():
-        steps = list(iter_steps(operation.steps))
-        conditions = {step.condition for step in steps if isinstance(step, If)}
-        for step in (s for s in steps if isinstance(s, Write) and s.table == table):
-            if RowColumn(column) in iter_nodes(filter(None, [step.where])):
-                result = Binding(step.binding or "")
-                if conditions.isdisjoint((result, Unary("not", result))):
-                    return False
-            match get_updates(step).get(column):
-                case Binary("+" | "-", _, InputField(name)):
-                    has_free_amount |= operation.input.fields[name].maximum is None
-    return has_free_amount
