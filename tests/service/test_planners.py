@@ -44,7 +44,7 @@ maintain_planners = supply.PlannerSupply.maintain_planners
 
 async def log_planners(self, *arguments):
     await maintain_planners(self, *arguments)
-    slots = filter(None, (self.template, *self.slots))
+    slots = (self.template, *self.slots) if self.base else ()
     with open({log_path!r} + ".pids", "a") as log:
         print(*(slot.planner._process.pid for slot in slots), file=log)
 
@@ -111,7 +111,7 @@ class LoggedServer:
         return sum(earlier_count == 0 for _, earlier_count in self.list_loads())
 
     def list_planners(self):
-        """Return the template, if there is one, and then the planners of the pool."""
+        """Return the template and then the planners of the pool, once the template has a base."""
         pids = self.log_path.with_suffix(".pids").read_text().splitlines()[-1].split()
         with contextlib.suppress(psutil.NoSuchProcess):
             return [psutil.Process(int(pid)) for pid in pids]
