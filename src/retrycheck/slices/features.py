@@ -14,9 +14,10 @@ that nothing lists yet.
 
 import functools
 from collections.abc import Iterable
+from types import UnionType
+from typing import Literal, Union, get_args, get_origin
 
 import msgspec
-from msgspec import inspect
 
 from retrycheck.model.declarations import Operation
 from retrycheck.schema.facts import Fact
@@ -175,20 +176,18 @@ def _add_features(items: Iterable[object], features: set[str]) -> None:
 @functools.cache
 def _list_members(value_class: type[Value]) -> list[tuple[str, str, object, bool]]:
     """Return the name, feature and default of each member, and whether it has a `Literal` type."""
-    description = inspect.type_info(value_class)
-    assert isinstance(description, inspect.StructType)
     return [
         (field.name, feature, _get_default(field), _is_literal(field.type))
-        for field in description.fields
+        for field in msgspec.structs.fields(value_class)
         if (feature := f"{value_class.__name__}.{field.name}") not in _IGNORED_MEMBERS
     ]
 
 
-def _get_default(field: inspect.Field) -> object:
+def _get_default(field: msgspec.structs.FieldInfo) -> object:
     return field.default if field.default_factory is msgspec.NODEFAULT else field.default_factory()
 
 
-def _is_literal(type_: inspect.Type) -> bool:
-    if isinstance(type_, inspect.UnionType):
-        return any(map(_is_literal, type_.types))
-    return isinstance(type_, inspect.LiteralType)
+def _is_literal(type_: object) -> bool:
+    if get_origin(type_) in (Union, UnionType):
+        return any(map(_is_literal, get_args(type_)))
+    return get_origin(type_) is Literal
