@@ -50,11 +50,13 @@ runtime:
 """
 
 
-def list_outcomes(slice_, input_count, breaks_symmetry):
+def list_outcomes(slice_, input_count, breaks_symmetry, relaxes_order):
     """Return each combination of the work and the `return` of inputs that name one row."""
     inputs = InputList(("shop.bid",) * input_count, tuple(range(input_count)))
     domain = SliceDomains(slice_, "must").create_scenario_domain(inputs)
     problem = Problem(ScenarioSearch(slice_, "must", use_reductions=True), domain)
+    if relaxes_order:
+        problem = problem.relax_order()
     attempt_count = 1 + slice_.bounds.retries
     executions = Executions(problem, [attempt_count] * input_count, [0] * input_count)
     terms, queries = executions.terms, Queries(executions, Budget(10**9))
@@ -80,13 +82,14 @@ def list_outcomes(slice_, input_count, breaks_symmetry):
     return outcomes
 
 
-def compare_outcomes(name, input_count, version="int", ordering="none"):
+def compare_outcomes(name, input_count, version="int", ordering="none", relaxes_order=False):
     """Return the outcomes that the reduction omits, and those of them without a permutation."""
     model = load_text(MODEL % {"version": version, "ordering": ordering}).model
     slice_ = build_requirement_slice(model, f"shop.bid/{name}")
     if input_count > 2:
         slice_ = replace(slice_, bounds=replace(slice_.bounds, retries=0, redeliveries=0))
-    outcomes, kept = (list_outcomes(slice_, input_count, each) for each in (False, True))
+    outcomes = list_outcomes(slice_, input_count, breaks_symmetry=False, relaxes_order=False)
+    kept = list_outcomes(slice_, input_count, breaks_symmetry=True, relaxes_order=relaxes_order)
     omitted = outcomes - kept
     return omitted, {each for each in omitted if kept.isdisjoint(permutations(each))}
 
@@ -103,6 +106,14 @@ def test_each_omitted_outcome_has_a_permutation(name, input_count):
 @pytest.mark.parametrize("options", [{"version": "sequence"}, {"ordering": "total"}], ids=str)
 def test_inputs_that_can_be_told_apart_keep_each_order(options, input_count):
     assert compare_outcomes("idempotency", input_count, **options) == (set(), set())
+
+
+@pytest.mark.parametrize("input_count", [2, 3])
+@pytest.mark.parametrize("options", [{"version": "sequence"}, {"ordering": "total"}], ids=str)
+def test_a_relaxed_order_keeps_a_permutation_of_each_outcome(options, input_count):
+    omitted, lost = compare_outcomes("idempotency", input_count, relaxes_order=True, **options)
+    assert omitted
+    assert not lost
 
 
 def test_an_order_on_inputs_with_a_sequence_would_lose_an_outcome():

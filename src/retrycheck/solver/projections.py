@@ -81,6 +81,11 @@ def project_writers(queries: Queries, visibility: Visibility, premise: Term) -> 
         counts.append(len(activities))
         if index in problem.monitored and writer_counts[-1] == counts[-1]:
             return None
+    if problem.checks.monitor == "idempotency":
+        # The baseline ignores ordering facts, so relaxing them adds no total to it.
+        problem = problem.relax_order()
+        count = problem.symmetric_input_count
+        writer_counts[:count] = [max(writer_counts[:count])] * count
     projection = Executions(problem, counts, [0] * len(counts), writer_counts)
     projected = Visibility(projection)
     projection.constraints += [
