@@ -105,6 +105,35 @@ def test_collisions_after_edits_equal_those_of_a_new_index(monkeypatch, max_edge
     assert (UNKNOWN_PARTNER in partners) == (max_edge_count == 40)
 
 
+def test_call_that_moves_to_another_external_depends_on_its_senders_there():
+    def build_service(topic, step):
+        return {"operations": {"run": {"subscribe": topic, "steps": [step]}}}
+
+    def build_caller(topic, external):
+        call = {"call": external, "key": "input.id", "values": {"kind": topic}}
+        return build_service(topic, call)
+
+    def build_publisher(topic, field):
+        return build_service("root", {"publish": topic, "values": {"id": f"input.{field}"}})
+
+    root = {"fields": {name: {"namespace": name} for name in "ab"}, "identity": ["a", "b"]}
+    topics = {name: {"fields": {"id": "string"}, "identity": "id"} for name in ("t1", "t2", "t3")}
+    externals = {name: {"idempotency": "by_key"} for name in ("old", "new")}
+    index, loader, found = None, ModelLoader(), []
+    for external, field in (("old", "a"), ("new", "a"), ("new", "b")):
+        services = {
+            "p1": build_publisher("t1", field),
+            "p2": build_publisher("t2", "b"),
+            "s1": build_caller("t1", external),
+            "s2": build_caller("t2", "new"),
+            "s3": build_caller("t3", "old"),
+        }
+        document = {"topics": topics | {"root": root}, "externals": externals, "services": services}
+        index = ModelIndex(load_model(document, loader), previous=index)
+        found.append(list(index.relations.shared_keys))
+    assert found == [["old"], [], ["new"]]
+
+
 @pytest.mark.parametrize("has_cycles", [False, True])
 def test_graph_has_three_edges_for_each_handler_whatever_its_literals(edge_counts, has_cycles):
     document = generate_forwarding_model(600, 20, has_cycles, has_own_literals=True)

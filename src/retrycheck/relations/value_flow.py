@@ -86,8 +86,11 @@ class Origins(NamedTuple):
     fixed_terms: int
 
 
-class EdgeMemo(dict[_Node, _Edges]):
-    """The edges whose reads are recorded as dependencies of their target already."""
+class EdgeMemo(dict[_Node, tuple[Target, _Edges]]):
+    """The edges of each node, and the target of which their reads are dependencies already.
+
+    An edit can give a start another target, and leave its node as it is.
+    """
 
     def copy_unchanged(self, changes: Iterable[Subject]) -> "EdgeMemo":
         memo = EdgeMemo(self)
@@ -113,8 +116,10 @@ class TargetViews:
         return self._views[target]
 
     def get_edges(self, target: Target, node: _Node) -> _Edges:
-        if (edges := self._edges.get(node)) is None:
-            edges = self._edges[node] = _list_edges(self.get_view(target), node)[None]
+        known_target, edges = self._edges.get(node, (None, None))
+        if edges is None or known_target != target:
+            edges = _list_edges(self.get_view(target), node)[None]
+            self._edges[node] = target, edges
             self.channels[target] |= edges.channels
         return edges
 
