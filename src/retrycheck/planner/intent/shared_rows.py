@@ -4,6 +4,8 @@ Where only the rows and keys of an input itself protect its counts, the cut then
 writers, and each root is searched alone.
 """
 
+from collections.abc import Iterator
+
 from msgspec.structs import replace
 
 from retrycheck.analysis.lock_waits import iter_relocked_names
@@ -36,13 +38,8 @@ class _SharedRowAbstraction(ConditionAbstraction):
         accesses = list(iter_shared_accesses(operation))
         self._indexes = {step.index for step in accesses}
         self._bindings = {s.binding for s in accesses if not isinstance(s, Lock) and s.binding}
-        # These can block for good, which a `final_state` must notice.
-        self._kept_locks = set(iter_relocked_names(operation)).union(
-            step.name
-            for other in view.get_profile(operation.name).service.operations.values()
-            for step in iter_steps(other.steps)
-            if isinstance(step, Lock) and step.lifetime == "unlimited"
-        )
+        operations = view.get_profile(operation.name).service.operations.values()
+        self._kept_locks = {name for other in operations for name in _iter_observed_locks(other)}
 
     def expand_step(self, step: Step) -> tuple[Step, ...]:
         match step if step.index in self._indexes else None:
@@ -58,6 +55,16 @@ class _SharedRowAbstraction(ConditionAbstraction):
         operator = condition.operator if isinstance(condition, Unary | Binary) else ""
         names = map(get_binding_name, iter_nodes([condition]))
         return operator not in ("and", "or", "not") and not self._bindings.isdisjoint(names)
+
+
+def _iter_observed_locks(operation: Operation) -> Iterator[str]:
+    """Yield the names that can block for good, or that an `on_busy` tests without a choice."""
+    yield from iter_relocked_names(operation)
+    shared_indexes = {step.index for step in iter_shared_accesses(operation)}
+    for step in (step for step in iter_steps(operation.steps) if isinstance(step, Lock)):
+        is_tested = step.on_busy is not None and step.index not in shared_indexes
+        if is_tested or step.lifetime == "unlimited":
+            yield step.name
 
 
 def _expand_lock(step: Lock) -> tuple[Step, ...]:
