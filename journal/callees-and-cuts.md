@@ -142,4 +142,5 @@ effect stands for all of them. It makes every input stuck, so it proves no `fina
 
 Free retries can raise a stored counter without end, so this search has 40,000 states. In 25% of the random models it had no answer after a second, and so it is
 limited to cuts of four operations. Of 197 proofs on random models, the exact search repeated 176, did not end for 21, and contradicted none.
+A review by a model found a wrong proof: a holder whose lock was abstracted never made an exact `on_busy` run. Such a name now stays exact in its whole service.
 Failures at the start of a lock's body and of an `on_timeout` were added by reasoning: a holder that fails makes another attempt run `on_busy`.

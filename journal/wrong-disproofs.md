@@ -36,3 +36,21 @@ Subscribers depend on those summaries, and not on the steps of their senders, so
 
 The known case was a statement before or after a call. That doubt now ignores their order. The doubts that remain specific to a trace are
 not proven monotone; the differential tests compare them on random models.
+
+## A publisher that never publishes
+
+The doubt about a message before its only publisher needed that publish in the trace. Two independent correct models were disproven without one: the publisher crashed after its write, or
+did not run although the invariant needs its write. The doubt now names the tables that the publisher prepares. None of the 57 faulty test models with such a table lost its verdict.
+
+## Refuting doubts with the composed search: not built
+
+The design was a *lemma*: a composed search shows that a status is never returned, or that no input is stuck, and the local check is repeated without it.
+
+| Obstacle | Evidence |
+|---|---|
+| It settles few designs | Of the 8 repairs in `tests/intent/pairs` that stay unknown for another cause than a missing `once_per` or a limit, it would settle one. Two more also need the `result_replay` of a query, and two start from later rows. |
+| Lemmas cannot be searched eagerly | A handler that fails on a row which another input writes has the doubt, whether or not it has a finding. |
+| Lazily, a service's verdict would depend on a cut of other services | Verdicts are memoized by service. It needs a guess and a second plan, as for settled hazards, and a derived check that no guess can influence. |
+| The bounds differ | The lemma has 2 faults in all, and the local proof that uses it has retries and redeliveries for each input. |
+
+The most common unknown of correct designs is a caller that fails until a query finds a row. It stays unknown even if the query itself fails, as the advice says, so that case needs the lemma.

@@ -6,9 +6,11 @@ from pathlib import Path
 import pytest
 import yaml
 
+from retrycheck.checker import composition, layers
 from retrycheck.relations.index import ModelIndex
 from retrycheck.report.reading import LazyReport
 from retrycheck.report.verification import replay_counterexample
+from retrycheck.slices.searches import SearchLimits
 from tests.support.cases import list_mismatches
 from tests.support.intent_models import FLOW, build_files, create_publisher, create_service
 from tests.support.models import load_document, load_path
@@ -128,3 +130,17 @@ def test_service_outside_the_flow_leaves_its_task_unchanged():
         render_files(files, executor=executor, select=("sale/*",))
         tasks.append([task for task in executor.tasks if task.slice.composition])
     assert tasks[0] == tasks[1] != []
+
+
+@pytest.mark.parametrize(
+    ("name", "advice"),
+    [("write_skew_fix", "A read by `prefix`"), ("latest_refund_fix", "two roots share a row")],
+)
+def test_limit_on_states_gives_advice_that_applies_to_a_flow(name, advice, monkeypatch):
+    for module in (layers, composition):
+        monkeypatch.setattr(
+            module, "COMPOSED_LIMITS", SearchLimits(state_count=3, ends_search=True)
+        )
+    report = run_model(load_path(DIRECTORY.with_name("flow_pairs") / f"{name}.yaml"))
+    (reason,) = {item.reason for item in report.obligations if item.cause == "limit"}
+    assert advice in reason and "`bounds`" not in reason

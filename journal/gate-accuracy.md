@@ -1,0 +1,21 @@
+# How many harmless edits the gate blocks
+
+The target is at most 2% on the company with flows, with no seeded bug passed. It had never been measured. `benchmarks/gate_accuracy.py` checks each edit
+against the base, as `check --base` does. The companies have a fifth of the usual size and no wide handlers. The labels are the generator's, so model-labelled.
+
+| Seed | Bugs passed | Other edits | Passed | Only a mark or an opt-out | Another weakening | A new unknown | A new counterexample |
+|---|---|---|---|---|---|---|---|
+| 41 | 0 of 7 | 143 | 77 | 30 | 21 | 14 | 1 |
+| 42 | 0 of 11 | 139 | 56 | 47 | 13 | 23 | 0 |
+
+Three earlier seeds, without the causes, blocked 55 of 141, 67 of 141 and 73 of 143, and passed none of 25 bugs. **The target is missed by far.**
+
+| Cause | What the edits do | Why it stays |
+|---|---|---|
+| A mark | Each edit of a saga adds an audit table with `bookkeeping`, and so do many new handlers | The mark is trusted. An append under `fresh()` is a log or a ledger entry, and only a reviewer can tell which |
+| Another weakening | Mostly they edit a step behind a seeded bug or a hazard of the base | The known finding would hide a second one |
+| A new unknown | The new step needs a fact that the team omitted, or two subscribers now add one amount | The generator does write those steps |
+| The counterexample | The fix of a bug fails the check of its rollout | Not examined |
+
+So the generator's edits without a bug are not harmless in the gate's sense, and no rule was relaxed to meet the figure. Without the marks, 72 of 205 are still blocked. A fair measurement needs a base without findings and
+edits that a second author has labelled. One avoidable block was seen: a new literal field in a publish beside a known hazard.
