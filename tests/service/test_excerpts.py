@@ -137,9 +137,9 @@ def runs(cluster, tmp_path, monkeypatch, capsys):
         monkeypatch.setenv(name, value)
     wait_for_content = ServiceClient._wait_for_content
 
-    def record_request(client, method, path, body=b""):
+    def record_request(client, run_id, method, name, body=b""):
         runs.request_bodies.append(body)
-        return wait_for_content(client, method, path, body)
+        return wait_for_content(client, run_id, method, name, body)
 
     monkeypatch.setattr(ServiceClient, "_wait_for_content", record_request)
     monkeypatch.setattr(output, "get_page_url", lambda *_: None)
