@@ -15,7 +15,9 @@ from retrycheck.service.storage.blobs import read_frames, trim_frame
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.reports import read_chunk_digests
 
+# The cache has at least this size, and grows to hold this many of the largest report.
 _CACHE_BYTES = 128 * 2**20
+_CACHED_REPORT_COUNT = 3
 # The memory of a `Chunk` and its index, beside the frame.
 _CHUNK_OVERHEAD_BYTES = 2**10
 _CONCURRENT_LOAD_COUNT = 64
@@ -117,16 +119,24 @@ class ReportCache:
             pages = {digest: self._pages[digest] for digest in digests if digest in self._pages}
             if missing_digests := list(set(digests) - pages.keys()):
                 pages |= await self._load_pages(missing_digests)
+                self._keep_pages(pages)
         return [pages[digest] for digest in digests]
 
     async def _load_pages(self, digests: Sequence[bytes]) -> dict[bytes, Page]:
         listings = await self._source.read_listings(digests)
         chunks = await self._load_chunks({chunk for page in listings.values() for chunk in page})
-        pages = {key: Page(key, [chunks[c] for c in listing]) for key, listing in listings.items()}
-        self._pages.update(
-            item for item in pages.items() if _get_page_memory(item[1]) <= _CACHE_BYTES
-        )
-        return pages
+        return {key: Page(key, [chunks[c] for c in listing]) for key, listing in listings.items()}
+
+    def _keep_pages(self, pages: Mapping[bytes, Page]) -> None:
+        """A report that does not fit would evict each of its pages just before the next use."""
+        byte_count = _CACHED_REPORT_COUNT * sum(map(_get_page_memory, pages.values()))
+        if byte_count > self._pages.maxsize:
+            earlier_pages, self._pages = (
+                self._pages,
+                LRUCache(byte_count * 5 // 4, _get_page_memory),
+            )
+            self._pages.update(earlier_pages)
+        self._pages.update(pages)
 
     async def _load_chunks(self, digests: set[bytes]) -> dict[bytes, Chunk]:
         chunks = {chunk.digest: chunk for chunk in map(self._chunks.get, digests) if chunk}
