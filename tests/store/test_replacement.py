@@ -1,14 +1,18 @@
 """`store replace` moves the nodes to other addresses, and no other node or server restarts."""
 
+import asyncio
 import contextlib
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import pytest
 
 from retrycheck.service.replicated.directory import NodeDirectory
 from retrycheck.service.replicated.local import reserve_members
 from retrycheck.service.replicated.members import parse_members
+from retrycheck.service.replicated.peers import connect_to_nodes
 from retrycheck.service.replicated.settings import NodeSettings
 from retrycheck.service.storage.postgres_hosts import HISTORY_PREFIX, HostOrder
 from tests.support.acknowledged_writes import create_model
@@ -18,6 +22,22 @@ from tests.support.replicated_store import INDEXES, ReplicatedStore, Writer, que
 
 MEMBERS = parse_members("a:10,b:10,c:10")
 HISTORY = (("a:10",), ("b:10", "d:10"), ("c:10",))
+# If the marker exists, the supervisor stops between its check of the leader key and its login.
+STOP_BEFORE_LOGIN = """
+import os, pathlib, runpy, signal, sys
+from retrycheck.service.replicated.wal_relay import _Replies
+
+marker, forward_messages = pathlib.Path(sys.argv.pop(1)), _Replies.forward_messages
+
+def stop_and_forward_messages(*arguments):
+    if marker.exists():
+        marker.rename(marker.with_name(f"pid{os.getpid()}"))
+        signal.raise_signal(signal.SIGSTOP)
+    return forward_messages(*arguments)
+
+_Replies.forward_messages = stop_and_forward_messages
+runpy.run_module("retrycheck")
+"""
 
 
 def start_successor(store, successor, resources, should_move_disk=False):
@@ -84,6 +104,36 @@ def test_all_nodes_move_under_a_running_server(tmp_path):
             "replace", store.get_nodes_option(), f"--index={(leader + 1) % 3}", "--address=a:10"
         )
         assert (result.returncode, b"needs a leader and both other" in result.stderr) == (4, True)
+
+
+async def request_replacement(store, leader, successor):
+    async with connect_to_nodes(store.members, store.secret) as client:
+        return await client.request_replacement(store.members[leader], successor)
+
+
+def test_node_that_is_replaced_during_its_login_confirms_nothing(tmp_path):
+    store, marker = ReplicatedStore(), tmp_path / "marker"
+    store.command = (sys.executable, "-c", STOP_BEFORE_LOGIN, marker)
+    with store, contextlib.ExitStack() as resources:
+        leader = store.wait_until_caught_up()
+        index = (leader + 1) % len(INDEXES)
+        stream = f"FROM pg_stat_replication WHERE application_name = 'node{index}'"
+        marker.touch()
+        query_node(store, leader, f"SELECT pg_terminate_backend(pid) {stream}")
+        (path,) = wait_until(lambda: list(tmp_path.glob("pid*")))
+        supervisor = psutil.Process(int(path.name.removeprefix("pid")))
+        wait_until(lambda: supervisor.status() == psutil.STATUS_STOPPED)
+        # Otherwise the exit of its removed member would soon restart the node.
+        store.find_process(index, "etcd").suspend()
+        successor = reserve_members(resources)[index]
+        wait_until(lambda: asyncio.run(request_replacement(store, leader, successor)))
+        supervisor.resume()
+
+        def count_confirming_streams():
+            return query_node(store, leader, f"SELECT count(flush_lsn) {stream}")
+
+        wait_until(lambda: count_confirming_streams() or "does not list" in store.read_log(index))
+        assert count_confirming_streams() == 0
 
 
 @pytest.mark.parametrize(

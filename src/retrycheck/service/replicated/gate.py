@@ -109,6 +109,8 @@ class NodeStatus(msgspec.Struct):
     is_partly_verified: bool = False
     can_skip_timeline: bool = False
     address_history: History = ()
+    # The addresses of the standbys that this leader is replacing right now.
+    departing_addresses: tuple[str, ...] = ()
 
     @property
     def is_primary(self) -> bool:

@@ -124,7 +124,7 @@ class Membership:
         self._stall_timeout_seconds = stall_timeout_seconds
         self._peers = StatusClient(session, settings)
         self._etcd = EtcdClient(session, settings.member)
-        self._relay = WalRelay(settings, self._etcd)
+        self._relay = WalRelay(settings, self._etcd, session)
         self._replacer = NodeReplacer(settings, self._etcd, monitor)
         self._status = NodeStatus(
             index=settings.member.index,
@@ -290,6 +290,7 @@ class Membership:
             self._status,
             members=format_members(self._settings.get_expected_members()),
             address_history=self._settings.history,
+            departing_addresses=tuple(self._replacer.departing_addresses),
             database=database,
             sync_seconds=self._probe.get_sync_seconds(),
             can_skip_timeline=database is not None

@@ -1,8 +1,9 @@
 """The leader's part in giving the index of a standby to a node at another address.
 
 Two machines with one index must never both count: the old one could confirm a commit that the new
-one lacks when it votes. So the old one is cut off before any node learns the new address. It starts
-no WAL stream without its member of etcd, and no node lets it join again.
+one lacks when it votes. So the old one is cut off before any node learns the new address. A standby asks
+for the leader's status after its login, and streams only if it is listed and not departing there.
+So the leader either finds the WAL sender of the old node and ends it, or that node sees its removal.
 """
 
 import contextlib
@@ -29,6 +30,8 @@ class NodeReplacer:
         self._etcd = etcd
         self._monitor = monitor
         self._published_history: History | None = None
+        # One entry for each request in progress.
+        self.departing_addresses: list[str] = []
 
     async def replace_node(
         self, successor: Member, own: NodeStatus, peers: Sequence[NodeStatus]
@@ -44,7 +47,9 @@ class NodeReplacer:
             own.is_primary and any(gate.is_following(peer, own, address) for peer in others)
         ):
             return False
-        with contextlib.suppress(EtcdUnavailableError):
+        with contextlib.suppress(EtcdUnavailableError), contextlib.ExitStack() as cleanup:
+            self.departing_addresses.append(previous.get_address())
+            cleanup.callback(self.departing_addresses.remove, previous.get_address())
             await self._etcd.remove_member(previous)
             if await self._monitor.end_wal_streams(previous.name):
                 settings.merge_history(history)

@@ -7,8 +7,8 @@ it can lead without any loss.
 
 A standby confirms commits only through this relay, so the relay also keeps its vote valid, however
 far Patroni or the WAL receiver lags: a stream is among the `upstreams` from before its first byte,
-and starts only if its sender then holds the leader key. It also lets the standby confirm no LSN
-beyond the WAL of that stream.
+and starts only if its sender then holds the leader key and still lists this node. It also lets the
+standby confirm no LSN beyond the WAL of that stream.
 """
 
 import asyncio
@@ -23,6 +23,7 @@ import struct
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import NamedTuple
 
+import aiohttp
 import msgspec
 
 from retrycheck.cluster.addresses import join_address
@@ -30,6 +31,7 @@ from retrycheck.service.replicated.etcd import EtcdClient, EtcdUnavailableError
 from retrycheck.service.replicated.gate import DatabaseState
 from retrycheck.service.replicated.identity import create_tls_context
 from retrycheck.service.replicated.members import Member
+from retrycheck.service.replicated.peers import StatusClient
 from retrycheck.service.replicated.removals import RemovalChecker
 from retrycheck.service.replicated.settings import NodeSettings
 from retrycheck.service.replicated.table_locks import TableLocks
@@ -46,6 +48,8 @@ _TLS_REQUEST = struct.pack("!II", 8, 80877103)
 # The type of a message, and its length without the type.
 _MESSAGE_HEADER = struct.Struct("!cI")
 _COPY_DATA = b"d"
+# The sender is logged in, and the standby reports its position only after this message.
+_STREAM_START = b"W"
 # The type of the data, the LSN of the chunk, and the sender's position and clock.
 _CHUNK_HEADER = struct.Struct("!cQ16s")
 _WAL_DATA = b"w"
@@ -124,9 +128,12 @@ class _Chunk:
 class WalRelay:
     """`upstreams` has, by node name, the libpq parameters of an abstract Unix socket."""
 
-    def __init__(self, settings: NodeSettings, etcd: EtcdClient) -> None:
+    def __init__(
+        self, settings: NodeSettings, etcd: EtcdClient, session: aiohttp.ClientSession
+    ) -> None:
         self._settings = settings
         self._etcd = etcd
+        self._statuses = StatusClient(session, settings, _CONNECT_TIMEOUT_SECONDS)
         # One entry for each open stream.
         self._senders: list[Member] = []
         self._locks: dict[Member, TableLocks] = {}
@@ -235,6 +242,8 @@ class WalRelay:
         finder = RemovalFinder()
         while True:
             kind, body = await _read_message(reader)
+            if kind == _STREAM_START:
+                await self._verify_listing(peer)
             if kind != _COPY_DATA or not body.startswith(_WAL_DATA):
                 await _send_message(writer, kind, body)
                 continue
@@ -253,6 +262,13 @@ class WalRelay:
             await chunk.send_until(end_lsn)
             if self.refusal and finder.get_last_record_lsn(chunk.lsn) >= self.refusal.event.lsn:
                 self.refusal = None
+
+    async def _verify_listing(self, peer: Member) -> None:
+        """PostgreSQL would count this node's stream as that of its successor."""
+        status = await self._statuses.fetch_status(peer)
+        if status is None or self._settings.member.get_address() in status.departing_addresses:
+            _LOGGER.info("not following %s, which is silent or does not list this node", peer.name)
+            raise ConnectionAbortedError
 
     def _record_refusal(self, refusal: Refusal, table: str) -> None:
         message = "refusing the WAL of node %d: the record at LSN %X/%X would remove rows of %s"
