@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import sqlite3
 import time
 
 import pytest
@@ -100,3 +101,22 @@ def test_segment_of_a_slow_clock_is_not_retired(history, monkeypatch):
     history.delete_store()
     with history.open_store() as store:
         history.verify_reports(store.run_maintenance())
+
+
+def test_store_from_before_a_retirement_is_repaired_despite_its_higher_sum(history, monkeypatch):
+    """A retirement lowers the sum if the segments have more records than they span seconds."""
+    with (
+        history.open_store() as store,
+        contextlib.closing(sqlite3.connect(history.path / "store")) as current,
+        contextlib.closing(sqlite3.connect(":memory:")) as earlier,
+    ):
+        store.query(
+            "UPDATE log_segments SET record_count = 1e6, backed_up_count = 1e6 "
+            "WHERE id = (SELECT min(id) FROM log_segments)"
+        )
+        current.backup(earlier)
+        history.add_run(store)
+        monkeypatch.setattr(counts, "_KEPT_SEGMENT_COUNT", 1)
+        history.write_backup(store)
+        earlier.backup(current)
+        assert store.count_rows("runs") == len(history.reports)

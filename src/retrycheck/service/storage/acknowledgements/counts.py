@@ -77,8 +77,11 @@ class Keeper(NamedTuple):
 
 
 class Summary(NamedTuple):
+    """`record_count` only grows while the fields before it stay. A retirement can lower it."""
+
     timeline: str
     identity: str | None
+    retirement_time: int
     record_count: int
     is_complete: bool
 
@@ -160,13 +163,14 @@ def read_summary(transaction: Transaction) -> Summary:
     timeline = _TIMELINES[transaction.dialect]
     # A damaged index would disagree with `read_state` until the next scrub.
     without_index = "NOT INDEXED" * (transaction.dialect == "sqlite")
-    ((current_timeline, identity, record_count, loss_count),) = transaction.query(
+    ((current_timeline, identity, retirement_time, record_count, loss_count),) = transaction.query(
         f"SELECT {timeline}, (SELECT min(id) FROM store_identities {without_index}), "
-        "(SELECT coalesce(sum(record_count), 0) FROM log_segments), "
-        "(SELECT count(*) FROM log_segments WHERE expected_count > record_count) + "
-        f"(SELECT count(*) FROM log_keepers WHERE timeline NOT IN ('', {timeline}))"
+        f"coalesce(max(CASE WHEN id = '{RETIREMENT_ID}' THEN record_count END), 0), "
+        "coalesce(sum(record_count), 0), count(CASE WHEN expected_count > record_count THEN 1 END) "
+        f"+ (SELECT count(*) FROM log_keepers WHERE timeline NOT IN ('', {timeline})) "
+        f"FROM log_segments {without_index}"
     )
-    return Summary(current_timeline, identity, int(record_count), not loss_count)
+    return Summary(current_timeline, identity, retirement_time, int(record_count), not loss_count)
 
 
 def read_state(transaction: Transaction) -> StoreState:

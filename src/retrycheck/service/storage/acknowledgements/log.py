@@ -220,7 +220,9 @@ class AcknowledgementLog:
             raise StoreUnavailableError("the store has lost commits during its repair")
         self.state = state = await self.announce_check(state)
         record_count = sum(segment.record_count for segment in state.segments.values())
-        summary = Summary(state.timeline, state.identities[0].id, record_count, is_complete=True)
+        summary = Summary(
+            state.timeline, state.identities[0].id, state.retirement_time, record_count, True
+        )
         awaited_servers = self.list_awaited_servers(state)
         self.recorder.summary = None if awaited_servers else summary
         self._set_loss(_describe_losses(state.list_losses(), awaited_servers))

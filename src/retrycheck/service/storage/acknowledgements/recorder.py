@@ -100,7 +100,7 @@ class Recorder:
         self.memory.add_rows(observed)
         self.memory.add_rows(record)
         summary = summary._replace(record_count=summary.record_count + bool(record))
-        if (latest := self.summary) and latest[:2] == summary[:2]:
+        if (latest := self.summary) and latest[:3] == summary[:3]:
             self.summary = max(latest, summary)
         return result
 
@@ -159,6 +159,7 @@ def _check_summary(summary: Summary, expected: Summary | None) -> None:
         or not summary.is_complete
         or summary.timeline != expected.timeline
         or summary.identity != expected.identity
+        or summary.retirement_time != expected.retirement_time
         or summary.record_count < expected.record_count
     ):
         raise RepairNeededError("the store may have lost commits, and is being checked")
