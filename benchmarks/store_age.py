@@ -16,6 +16,7 @@ from pathlib import Path
 import psutil
 
 from benchmarks.aged_store import PROJECT, fill_store
+from retrycheck.checker.version import get_checker_version
 from retrycheck.service.storage.acknowledgements import counts
 from retrycheck.service.storage.results import DEFAULT_RETENTION_DAYS
 from tests.service.test_projects import Project
@@ -128,7 +129,8 @@ def main():
             print_time("fill", lambda: fill_store(store, run_id, arguments.days))
         # As after two backups. The server would otherwise copy the store into its new log.
         for _ in range(2):
-            store.write(counts.mark_backup, store.read(counts.read_state), time.time(), "/backup")
+            state = store.read(counts.read_state)
+            store.write(counts.mark_backup, state, time.time(), "/backup", get_checker_version())
         print(f"{'seconds':58} {'median':>8} {'worst':>8}")
         server = measure_server(deployment, log_option, token)
         if arguments.restore_into:

@@ -11,8 +11,9 @@ import pytest
 from retrycheck.service.storage.acknowledgements import counts
 from retrycheck.service.storage.backup import write_backup
 from retrycheck.service.storage.migrations import migrate_schema
+from retrycheck.service.storage.servers import ServerIdentity, register_server
 from retrycheck.service.storage.transactions import Mode, StoreUnavailableError
-from tests.support.stores import LoggedStore, Store
+from tests.support.stores import VERSION, LoggedStore, Store
 
 DAY_COUNT = 8
 
@@ -43,7 +44,7 @@ class History:
         state, path = store.read(counts.read_state), self.path / "backup"
         with path.open("wb") as file:
             asyncio.run(store.database.run(Mode.SNAPSHOT, write_backup, file))
-        assert store.write(counts.mark_backup, state, time.time(), str(path))
+        assert store.write(counts.mark_backup, state, time.time(), str(path), VERSION)
         store.run_maintenance()
 
     def delete_store(self):
@@ -101,6 +102,20 @@ def test_segment_of_a_slow_clock_is_not_retired(history, monkeypatch):
     history.delete_store()
     with history.open_store() as store:
         history.verify_reports(store.run_maintenance())
+
+
+@pytest.mark.parametrize("has_migrated", [False, True])
+def test_backup_during_an_upgrade_retires_nothing(history, monkeypatch, has_migrated):
+    """A server of schema 5 would report each retired segment as lost."""
+    monkeypatch.setattr(counts, "_KEPT_SEGMENT_COUNT", 1)
+    with history.open_store() as store:
+        earlier_time = store.read(counts.read_state).retirement_time
+        if has_migrated:
+            store.write(register_server, ServerIdentity("id", "earlier", "version-0"))
+        else:
+            store.query("DELETE FROM schema_migrations WHERE version > 5")
+        history.write_backup(store)
+        assert store.read(counts.read_state).retirement_time == earlier_time
 
 
 def test_store_from_before_a_retirement_is_repaired_despite_its_higher_sum(history, monkeypatch):

@@ -14,6 +14,7 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import IO
 
+from retrycheck.checker.version import get_checker_version
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.numbers import create_number_parser
 from retrycheck.cli.operating import add_log_argument, add_store_argument, convert_errors
@@ -286,8 +287,8 @@ async def _write_backup(database: Database, arguments: argparse.Namespace) -> No
         await _attach_log(database, arguments)
         row_count, state = await database.run(Mode.SNAPSHOT, write_snapshot)
     print(f"wrote {row_count:,} rows to {arguments.file}")
-    path = str(arguments.file.resolve())
-    if state and not await database.run(Mode.WRITE, counts.mark_backup, state, start_time, path):
+    details = (start_time, str(arguments.file.resolve()), get_checker_version())
+    if state and not await database.run(Mode.WRITE, counts.mark_backup, state, *details):
         message = "the store was damaged during the backup, which may lack rows; take another"
         raise CommandError(message, ExitCode.SERVICE_FAILED)
 

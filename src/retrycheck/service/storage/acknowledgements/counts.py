@@ -7,6 +7,7 @@ import secrets
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
+from retrycheck.service.storage.migrations import get_schema_version
 from retrycheck.service.storage.table_repairs import rebuild_table
 from retrycheck.service.storage.transactions import Transaction
 
@@ -16,6 +17,7 @@ UNLOGGED_DIRECTORY = ""
 # them, they have no row, and no process expects one. Rows would slow each transaction as they grow.
 RETIREMENT_ID = "retired"
 
+_RETIREMENT_SCHEMA_VERSION = 6
 _KEPT_SEGMENT_COUNT = 50
 _KEPT_SECONDS = 7 * 86_400
 _SEGMENT_ID_PATTERN = re.compile(r"\w+-(\d{11})\d{9}-\w+")
@@ -304,13 +306,21 @@ def mark_damage(transaction: Transaction) -> None:
 
 
 def mark_backup(
-    transaction: Transaction, snapshot: StoreState, start_time: float, path: str
+    transaction: Transaction,
+    snapshot: StoreState,
+    start_time: float,
+    path: str,
+    checker_version: str,
 ) -> bool:
-    """Record a durable backup, unless damage was found since its `snapshot`."""
+    """Record a durable backup, unless damage was found since its `snapshot`.
+
+    `checker_version` is that of this process.
+    """
     transaction.lock_tables(["store_identities"])
     if list_identities(transaction) != snapshot.identities:
         return False
-    _retire_segments(transaction, snapshot)
+    if not _is_upgrade_pending(transaction, checker_version):
+        _retire_segments(transaction, snapshot)
     transaction.execute_many(
         "UPDATE log_segments SET backed_up_count = ?, backed_up_at = ?, backup_path = ? "
         "WHERE id = ? AND backed_up_count <= ?",
@@ -320,6 +330,13 @@ def mark_backup(
         ],
     )
     return True
+
+
+def _is_upgrade_pending(transaction: Transaction, checker_version: str) -> bool:
+    """A server of an earlier release reports retired segments as lost, which stops all servers."""
+    sql = "SELECT 1 FROM servers WHERE reserving_release IS NULL AND checker_version <> ?"
+    has_other_release = bool(transaction.query(sql, checker_version))
+    return has_other_release or get_schema_version(transaction) < _RETIREMENT_SCHEMA_VERSION
 
 
 def _retire_segments(transaction: Transaction, snapshot: StoreState) -> None:
