@@ -11,13 +11,15 @@ import threading
 import time
 import uuid
 
-from tests.support.nodes import PROVEN_MODEL
+from tests.support.models import REPOSITORY_ROOT
+from tests.support.nodes import PROVEN_MODEL, get_causes
 
 TIMEOUT_SECONDS = 6
 PROJECT_PATH = "/v1/projects/shop"
 COMPONENT_WEIGHTS = {"orders": 16, "billing": 4, "stock": 2, "mail": 1}
 RETRIED_STATUSES = (None, 408, 429, 500, 503)
 _MODEL = PROVEN_MODEL.read_text()
+_FAULTY_MODEL = (REPOSITORY_ROOT / "examples/double_charge.yaml").read_text()
 
 
 def compute_digest(content):
@@ -75,7 +77,7 @@ class Clients:
             content, status = response.read(), response.status
             reply = json.loads(content)
             if status == 200 and kind == "report":
-                reply = compute_digest(content)
+                reply, fields["causes"] = compute_digest(content), get_causes(content)
             elif status == 200 and kind == "files":
                 reply = {n: compute_digest(base64.b64decode(t)) for n, t in reply["files"].items()}
             elif status == 200 and kind == "listing":
@@ -116,9 +118,11 @@ class Clients:
     def _create_submission(self, rng):
         key = uuid.uuid4().hex
         text = rng.choice(self._busy_models) if rng.random() < 0.5 else create_model(key)
+        if is_faulty := rng.random() < 0.15:
+            text = _FAULTY_MODEL.replace("billing", f"s{key}")
         body = {"files": {"model.yaml": text}, "labels": {"key": key}}
-        digest = compute_digest(text.encode())
-        return {"kind": "submit", "path": "/v1/runs", "body": body, "key": key, "digest": digest}
+        write = {"kind": "submit", "path": "/v1/runs", "body": body, "key": key}
+        return write | {"digest": compute_digest(text.encode()), "is_faulty": is_faulty}
 
     def _create_publication(self, rng):
         """A quarter are jobs that run again for an earlier commit, and some are removals."""

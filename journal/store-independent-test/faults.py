@@ -2,22 +2,34 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
+import sys
 import time
+from pathlib import Path
 
+import psutil
 import psycopg
 
+from retrycheck.service.storage.sqlite import get_lock_path
 from tests.store.test_replicated_damage import INSERT_TOKEN, delay_verification, evict_buffers
 from tests.support import replicated_store as replicated
-from tests.support.cluster import get_metric, kill_process_tree, wait_until
+from tests.support.cluster import COMMAND, get_metric, kill_process_tree, wait_until
 from tests.support.nodes import Deployment
 from tests.support.postgres import PostgresServer
 from tests.support.replicated_store import INDEXES, query_node, signal_process_tree
 
 PAGE_BYTES = 8192
 TAIL_SECONDS = 4
+# A backup by this command retires all segments that the previous one covered, except the latest.
+RETIRING_COMMAND = """
+import runpy
+from retrycheck.service.storage.acknowledgements import counts
+counts._KEPT_SEGMENT_COUNT, counts._KEPT_SECONDS = 1, 0
+runpy.run_module("retrycheck")
+"""
 
 
 def copy_directory(source, target):
@@ -32,13 +44,16 @@ class System(contextlib.ExitStack):
         super().__init__()
         self.directory, self.rng = directory, rng
         self.servers = [None, None]
+        source = os.environ.get("EARLIER_SOURCE")
+        self.first_command = ("env", f"PYTHONPATH={source}", *COMMAND) if source else COMMAND
 
     def start(self):
-        self.deployment = self.enter_context(Deployment(self.create_store(), self.directory))
+        deployment = Deployment(self.create_store(), self.directory, self.first_command)
+        self.deployment = self.enter_context(deployment)
         self.start_servers(0, 1)
         for server in self.servers:
             wait_until(server.has_started)
-        self.deployment.start_workers(*self.servers)
+        self.workers = self.deployment.start_workers(*self.servers)
 
     def get_log_path(self, index):
         return self.directory / ("store-log" if self.is_log_shared else f"log{index}")
@@ -47,7 +62,7 @@ class System(contextlib.ExitStack):
         for index in indexes:
             option, predecessor = f"--log-dir={self.get_log_path(index)}", self.servers[index]
             self.servers[index] = self.deployment.start_server(
-                option, should_wait=False, predecessor=predecessor
+                option, "--planners=2", should_wait=False, predecessor=predecessor
             )
 
     def signal_servers(self, signal_number, *indexes):
@@ -80,11 +95,112 @@ class System(contextlib.ExitStack):
             wait_until(server.has_started)
             wait_until(lambda url=server.url: get_metric(url, "retrycheck_log_complete"))
 
+    def start_admin(self, *arguments, **options):
+        command = [sys.executable, "-c", RETIRING_COMMAND, "admin", *arguments]
+        environment = os.environ | {"RETRYCHECK_STORE": self.deployment.store_url}
+        return subprocess.Popen(command, env=environment, **options)
+
     def take_backup(self):
         path = self.directory / f"backup{time.time_ns()}"
-        wait_until(lambda: self.deployment.run_admin("backup", path).returncode == 0)
+        wait_until(lambda: self.start_admin("backup", path).wait() == 0)
         time.sleep(TAIL_SECONDS)
         return path
+
+    def _signal_processes(self, list_processes, signal_number):
+        """A paused process is never resumed by the test."""
+        for _ in range(4):
+            processes = list_processes()
+            for process in self.rng.sample(processes, min(len(processes), self.rng.choice([1, 9]))):
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.send_signal(signal_number)
+            time.sleep(self.rng.uniform(0.2, 3))
+
+    def _list_planners(self):
+        """The template and its forks have one command line."""
+        planners = []
+        for process in psutil.Process(self.rng.choice(self.servers).process.pid).children(True):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                planners += [process] * ("planner.process" in " ".join(process.cmdline()))
+        print(len(planners), "planners", file=sys.stderr)
+        return planners
+
+    def _list_workers(self):
+        return psutil.Process(self.workers.pid).children(recursive=True)
+
+    def inject_planner_kill(self):
+        self._signal_processes(self._list_planners, signal.SIGKILL)
+
+    def inject_planner_pause(self):
+        self._signal_processes(self._list_planners, signal.SIGSTOP)
+
+    def inject_worker_kill(self):
+        self._signal_processes(self._list_workers, signal.SIGKILL)
+        self._replace_workers()
+
+    def inject_worker_pause(self):
+        signal_process_tree(self.workers.pid, signal.SIGSTOP)
+        time.sleep(self.rng.uniform(2, 11))
+        signal_process_tree(self.workers.pid, signal.SIGCONT)
+
+    def _replace_workers(self):
+        kill_process_tree(self.workers.pid)
+        self.workers = self.deployment.start_workers(*self.servers)
+
+    def inject_upgrade(self):
+        """Upgrade the next server from $EARLIER_SOURCE. The first gets new workers."""
+        self.deployment.command = COMMAND
+        index = next(i for i, server in enumerate(self.servers) if server.process.args[0] == "env")
+        if index == 0:
+            self.workers = self.deployment.start_workers(*self.servers)
+        self.servers[index].process.terminate()
+        assert self.servers[index].process.wait() == 0
+        self.start_servers(index)
+
+    def inject_retirement(self):
+        for _ in range(3):
+            self.take_backup()
+        print(
+            "retired before",
+            self.query("SELECT record_count FROM log_segments WHERE id = 'retired'"),
+        )
+
+    def inject_log_before_retirement(self):
+        indexes = self.select_log_users()
+        with self.keep_paused(*indexes):
+            copy_directory(self.get_log_path(indexes[0]), self.directory / "old-log")
+        self.inject_retirement()
+        with self.keep_killed(*indexes):
+            copy_directory(self.directory / "old-log", self.get_log_path(indexes[0]))
+        self.wait_for_complete_logs()
+
+    def inject_server_down_during_retirement(self):
+        with self.keep_killed(self.rng.randrange(2)):
+            self.inject_retirement()
+
+    def inject_store_before_retirement(self):
+        with self.keep_paused(0, 1):
+            self.save_store()
+        self.inject_retirement()
+        self.put_back_store()
+
+    def inject_store_before_retirement_with_restart(self):
+        with self.keep_paused(0, 1):
+            self.save_store()
+        self.inject_retirement()
+        with self.keep_killed(0, 1):
+            self.put_back_store()
+
+    def inject_restore_before_retirement(self):
+        """An outdated backup is restored into an empty store. The latest is still at its path."""
+        path = self.take_backup()
+        self.inject_retirement()
+        with self.keep_killed(0, 1):
+            self.empty_store()
+            result = self.deployment.run_admin("restore", path)
+            print("restore", result.returncode, result.stderr[-300:])
+
+    def query(self, sql):
+        return replicated.run_query_until_available(self.deployment.store_url, sql)
 
     def inject_server_kill(self):
         with self.keep_killed(self.rng.randrange(2)):
@@ -191,6 +307,27 @@ class Sqlite(System):
         for suffix, content in self._saved.items():
             self.get_file(".new").write_bytes(content)
             self.get_file(".new").rename(self.get_file(suffix))
+
+    def inject_stopped_admin(self):
+        """Stop commands at random times, until one is stopped in its write and gets killed."""
+        for _ in range(40):
+            command = self.start_admin("create-token", "stopped", stdout=subprocess.DEVNULL)
+            process = psutil.Process(command.pid)
+            with contextlib.suppress(psutil.Error):
+                while command.poll() is None:
+                    if self._is_writer(command.pid):
+                        process.suspend()
+                        time.sleep(0.05)
+                        if self._is_writer(command.pid):
+                            assert command.wait(60) == -signal.SIGKILL
+                            return
+                        process.resume()
+        raise TimeoutError("no command was stopped in its write")
+
+    def _is_writer(self, pid):
+        inode = get_lock_path(self.get_file()).stat().st_ino
+        pattern = rf"^\d+: \w+ +\w+ +WRITE {pid} \w+:\w+:{inode} "
+        return re.search(pattern, Path("/proc/locks").read_text(), re.MULTILINE)
 
     def inject_empty_wal(self):
         with self.keep_killed(0, 1):
@@ -325,6 +462,9 @@ class Postgres(System):
     def inject_stale_runs(self):
         self._lose_writes("runs")
 
+    def inject_stale_segments(self):
+        self._lose_writes("log_segments")
+
     def inject_stale_labels(self):
         self._lose_writes("run_labels")
 
@@ -352,9 +492,11 @@ class Postgres(System):
 
 class Replicated(System):
     TABLES = ("runs", "run_labels", "blobs", "tokens", "projects", "components", "publications")
+    store_class = replicated.ReplicatedStore
 
     def create_store(self):
-        self.store = self.enter_context(replicated.ReplicatedStore(is_started=False))
+        self.store = self.enter_context(self.store_class(is_started=False))
+        self.store.command = self.first_command
         self._create_nodes()
         return self.store.url
 
@@ -370,6 +512,13 @@ class Replicated(System):
         settings_path = self.store.get_path(0) / "state/postgres/postgresql.auto.conf"
         settings_path.write_text("shared_buffers = 2MB\n")
         self._start_nodes(*INDEXES)
+
+    def inject_node_upgrade(self):
+        self.store.command, leader = COMMAND, self.store.wait_until_caught_up()
+        for index in sorted(INDEXES, key=lambda index: index == leader):
+            self.store.processes[index].terminate()
+            assert self.store.processes[index].wait() == 0
+            self._start_nodes(index)
 
     def inject_leader_kill(self):
         self.store.kill(leader := self.store.wait_until_caught_up())

@@ -12,6 +12,7 @@ from pathlib import Path
 from clients import RETRIED_STATUSES
 
 REVOCATION_SECONDS = 1.0
+FAULTY_VERDICTS = ["disproven", "proven", "proven"]
 
 
 def group_events(events, get_key):
@@ -67,6 +68,21 @@ def check_runs(reads, accepted):
                 yield "the run of a valid model did not finish", event
             elif event["start"] > finish_time:
                 yield "a finished run is unfinished again", event
+
+
+def check_verdicts(reports, accepted, cancellations):
+    """A fault may cost time, or give an unknown. No run here lasts until its deadline."""
+    submissions = {get_run_id(event): event for event in accepted if event["kind"] == "submit"}
+    cancelled_ids = {event["run"] for event in cancellations}
+    for event in reports:
+        if event["status"] == 200 and (submission := submissions.get(event["run"])):
+            expected = FAULTY_VERDICTS if submission["is_faulty"] else ["proven", "proven"]
+            causes = ["fault"] + ["cancelled"] * (event["run"] in cancelled_ids)
+            pairs = zip(event["causes"], expected, strict=False)
+            if len(event["causes"]) != len(expected) or any(
+                a not in (b, *causes) for a, b in pairs
+            ):
+                yield "a report has a wrong verdict", event
 
 
 def check_cancellations(reads):
@@ -149,6 +165,9 @@ def list_violations(history):
     return [
         *check_writes(select_events("submit", "publish")),
         *check_runs(select_events("run", "report", "files", "cancel"), accepted),
+        *check_verdicts(
+            select_events("report"), accepted, [e for e in history if e["kind"] == "cancel"]
+        ),
         *check_listings(select_events("listing"), accepted),
         *check_project(publications, select_events("project"), select_events("files")),
         *check_tokens(select_events("token"), select_events("revoke-token")),
@@ -165,6 +184,7 @@ def print_summary(history):
     counts = {kind: len({e["key"] for e in accepted[kind]}) for kind in ("submit", "publish")}
     counts["removals"] = len({e["key"] for e in accepted["publish"] if not e["digest"]})
     counts["reports"] = len({e["run"] for e in accepted["report"] if e["status"] == 200})
+    counts["with a fault"] = len({e["run"] for e in requests if "fault" in e.get("causes", ())})
     for kind in ("create-token", "revoke-token"):
         counts[kind] = sum(event["kind"] == kind and event["code"] == 0 for event in history)
     print("acknowledged", counts)

@@ -16,6 +16,7 @@ from pathlib import Path
 from clients import RETRIED_STATUSES, Clients
 from faults import SYSTEMS
 from oracle import print_summary
+from replacements import Replacements
 
 from tests.support.cluster import wait_until
 
@@ -71,7 +72,8 @@ def audit_writes(system, clients):
 def record_history(directory, store_name, seed, fault_names):
     directory.mkdir()
     os.environ["STATE_DIRECTORY"] = str(directory / "admin-state")
-    with SYSTEMS[store_name](directory, random.Random(seed)) as system:
+    system_class = (SYSTEMS | {"replacements": Replacements})[store_name]
+    with system_class(directory, random.Random(seed)) as system:
         system.start()
         clients = Clients(system.deployment, system.servers, seed)
         try:
