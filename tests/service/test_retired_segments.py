@@ -135,3 +135,28 @@ def test_store_from_before_a_retirement_is_repaired_despite_its_higher_sum(histo
         history.write_backup(store)
         earlier.backup(current)
         assert store.count_rows("runs") == len(history.reports)
+
+
+def test_malformed_file_is_rebuilt_after_a_retirement(history):
+    """The time of the retirement is no count of records that a log could supply."""
+    with contextlib.closing(sqlite3.connect(path := history.path / "store")) as connection:
+        ((offset,),) = connection.execute(
+            "SELECT (rootpage - 1) * page_size FROM sqlite_master, pragma_page_size "
+            "WHERE name = 'runs'"
+        )
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(bytes(100))
+    with history.open_store() as store:
+        history.verify_reports(store.run_maintenance())
+        assert store.read(counts.read_state).retirement_time > 0
+    assert (history.path / "store-damaged").exists()
+
+
+def test_huge_count_is_reported_as_a_loss_without_reading_that_many_records(history):
+    with history.open_store() as store:
+        history.add_run(store)
+        store.query("UPDATE log_segments SET expected_count = ? WHERE backed_up_count = 0", 2**60)
+        with pytest.raises(StoreUnavailableError):
+            asyncio.run(store.log.synchronize())
+        assert f"to {2**60} of the segment" in store.log.loss

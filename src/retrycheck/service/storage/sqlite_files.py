@@ -13,6 +13,7 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 
 from retrycheck.service.durable_files import adopt_owner, sync_directory
+from retrycheck.service.storage.acknowledgements.counts import RETIREMENT_ID
 from retrycheck.service.storage.acknowledgements.rows import LOGGED_TABLES
 from retrycheck.service.storage.migrations import migrate_schema
 from retrycheck.service.storage.run_index import index_all_runs
@@ -103,10 +104,10 @@ def _write_readable_rows(path: Path, new_path: Path, logged_ids: Collection[str]
         index_all_runs(transaction)
         sql = (
             "UPDATE log_segments SET expected_count = max(expected_count, record_count), "
-            "record_count = 0"
+            f"record_count = 0 WHERE id <> '{RETIREMENT_ID}'"
         )
         if is_complete:
-            transaction.query_keys(f"{sql} WHERE id IN {{keys}}", list(logged_ids))
+            transaction.query_keys(f"{sql} AND id IN {{keys}}", list(logged_ids))
         else:
             transaction.query(sql)
         target.commit()

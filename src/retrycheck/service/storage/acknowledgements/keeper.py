@@ -247,12 +247,12 @@ class LogKeeper(AcknowledgementLog):
             state.segments[segment_id].record_count if segment_id in state.segments else 0
         )
         numbers = range(1, max(logged_counts[segment_id], stored_count) + 1)
-        logged, absent = await asyncio.to_thread(
+        logged, first_absent = await asyncio.to_thread(
             merging.read_segment, self.directory, segment_id, numbers
         )
         path = self.directory.get_segment_path(segment_id)
-        if absent and segment_id not in self._damaged_ids and path.exists():
-            _LOGGER.error("record %d of %s is damaged, so the store is copied", absent[0], path)
+        if first_absent in numbers and segment_id not in self._damaged_ids and path.exists():
+            _LOGGER.error("record %d of %s is damaged, so the store is copied", first_absent, path)
             self._damaged_ids.add(segment_id)
         row_count = await merging.repair_rows(self._scrub_database, logged, rebuilt_tables)
         self.repaired_row_count += row_count

@@ -30,13 +30,17 @@ _DEPENDENT_TABLES = {"projects": ["components"], "runs": ["run_index"]}
 _LOGGER = logging.getLogger(__name__)
 
 
-def read_segment(
-    directory: LogDirectory, segment_id: str, numbers: range
-) -> tuple[TableRows, list[int]]:
-    """Return the rows of the records `numbers`, and the numbers that are damaged or absent."""
+def read_segment(directory: LogDirectory, segment_id: str, numbers: range) -> tuple[TableRows, int]:
+    """Return the rows of the records `numbers`, and the first number that is damaged or absent.
+
+    That is `numbers.stop` if there is none. A damaged count can make `numbers` huge.
+    """
     records = segments.read_records(directory.get_segment_path(segment_id))
-    decoded = (segments.decode_record(records[number]) for number in numbers if number in records)
-    return rows.combine_rows(decoded), [number for number in numbers if number not in records]
+    decoded = (
+        segments.decode_record(records[number]) for number in sorted(records) if number in numbers
+    )
+    first_absent = next((number for number in numbers if number not in records), numbers.stop)
+    return rows.combine_rows(decoded), first_absent
 
 
 async def merge_missing_records(
@@ -57,12 +61,14 @@ async def merge_missing_records(
         nonlocal row_count
         for segment in list_incomplete_segments():
             numbers = range(segment.record_count + 1, segment.expected_count + 1)
-            logged, absent = await asyncio.to_thread(read_segment, directory, segment.id, numbers)
+            logged, first_absent = await asyncio.to_thread(
+                read_segment, directory, segment.id, numbers
+            )
             for batch in _iter_batches(logged):
                 if state.can_have_stale_indexes():
                     await rebuild_tables(database, batch, rebuilt_tables)
                 row_count += await _write_batch(database, rows.merge_rows, batch, rebuilt_tables)
-            await raise_count(segment, min(absent, default=numbers.stop) - 1)
+            await raise_count(segment, first_absent - 1)
         empty = Segment("", "", "", 0)
         required = {i: count for i, count in copy.required.items() if not state.is_retired(i)}
         if all(segments_by_id.get(i, empty).record_count >= n for i, n in required.items()):
