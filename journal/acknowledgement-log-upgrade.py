@@ -12,11 +12,19 @@ import threading
 from pathlib import Path
 
 from tests.service.test_lost_commits import empty_store
-from tests.support.acknowledged_writes import AcknowledgedWrites, create_model
+from tests.support import acknowledged_writes
+from tests.support.acknowledged_writes import AcknowledgedWrites
 from tests.support.cluster import COMMAND, get_metric, kill_process_tree, wait_until
 from tests.support.nodes import Deployment
 from tests.support.postgres import PostgresServer
 
+
+def create_model(create_current_model=acknowledged_writes.create_model):
+    """The earlier release has no `once_per`."""
+    return create_current_model().replace(', "once_per": "step"', "")
+
+
+acknowledged_writes.create_model = create_model
 with contextlib.ExitStack() as stack:
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     os.environ["XDG_STATE_HOME"] = str(directory)

@@ -22,8 +22,17 @@ PostgreSQL counts standbys by name. If the old and the new machine both stream a
 member of etcd, without which the relay starts no stream, then ends its WAL sender, and only then appends the address. The new node reads its target for catching up after that.
 The old node restarts, learns that it is replaced, and waits. A joining node removes every member of etcd that is not listed, in case the old one has added itself again.
 
-A gap remains: an old node that is paused between its check of the leader key and the first message of its stream, and resumed within PostgreSQL's 60 s for a login, can stream until its supervisor sees etcd exit.
-A loss would need the third node to lag and the leader to die in that moment.
+That left a gap, first thought theoretical: an old node that is paused between its check of the leader key and its login. `test_node_that_is_replaced_during_its_login_confirms_nothing`
+stops it there, and the leader then counted its confirmations after the replacement.
+
+| Option | Why not, or why |
+|---|---|
+| Read the leader key again after the login | A removed member of etcd can answer until it has stopped. An old node that is paused before it joins can also add itself again at any time |
+| The leader ends unlisted streams in each poll | The commit is confirmed before the poll |
+| A name for each address in `synchronous_standby_names` | Exact, but Patroni and the nodes of earlier releases use the three fixed names |
+| **The relay reads the leader's status when the stream starts** | Chosen. By then the WAL sender is in `pg_stat_replication`. The leader lists the address as departing before it ends the senders, so it either finds this one, or the relay sees that entry or the new history |
+
+It costs one request for each stream, and no stream starts while the leader's supervisor is silent. The standbys depose such a leader after 4 s anyway.
 
 ## Servers
 
