@@ -1,9 +1,10 @@
 """The leader's part in giving the index of a standby to a node at another address.
 
 Two machines with one index must never both count: the old one could confirm a commit that the new
-one lacks when it votes. So the old one is cut off before any node learns the new address. A standby asks
-for the leader's status after its login, and streams only if it is listed and not departing there.
-So the leader either finds the WAL sender of the old node and ends it, or that node sees its removal.
+one lacks when it votes. So the old one is cut off before any node learns the new address.
+
+A standby asks for the leader's status after its login, and streams only if it is listed and not
+departing there. So the leader either ends the old node's WAL sender, or that node sees its removal.
 """
 
 import contextlib
