@@ -14,6 +14,7 @@ from retrycheck.semantics.properties.mixed_values import SharedValue, list_share
 from retrycheck.slices.searches import ScenarioSearch
 from retrycheck.slices.slices import Slice
 from retrycheck.solver.activities import Activity
+from retrycheck.solver.decoding import DecodingError
 from retrycheck.solver.executions import Executions
 from retrycheck.solver.problems import Problem
 from retrycheck.solver.queries import Queries
@@ -39,6 +40,7 @@ def search_mixed_values(search: ScenarioSearch, budget: Budget) -> Trace | None:
         return None
     domains = SliceDomains(slice_, search.semantics)
     pollers = {each.name for each in slice_.peers if each.poll is not None}
+    has_exceeded_capacity = False
     for inputs in list_input_lists(slice_):
         names = inputs.operations
         if len(names) > 2 or not pollers.isdisjoint(names):
@@ -53,10 +55,21 @@ def search_mixed_values(search: ScenarioSearch, budget: Budget) -> Trace | None:
             for shared in shared_values
             for case in _iter_cases(shared, *pair)
         ]
-        if trace := queries.find_trace(
-            partial(queries.find_witness, queries.terms.disjoin(*cases))
-        ):
-            return trace
+        try:
+            if trace := queries.find_trace(
+                partial(queries.find_witness, queries.terms.disjoin(*cases))
+            ):
+                return trace
+        except DecodingError:
+            # The formula does not bound the inputs that arise, and the interpreter does.
+            if not (slice_.continuations or pollers):
+                raise
+            has_exceeded_capacity = True
+    if has_exceeded_capacity:
+        raise UndecidedError(
+            "two attempts may mix their values in an execution with more inputs of a continuation "
+            "or a poller than the bounds allow"
+        )
     return None
 
 
