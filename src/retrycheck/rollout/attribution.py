@@ -213,10 +213,14 @@ class Attributor:
         """
         if issue.key is None or issue.key.kind not in ("lost-work", "dropped-input"):
             return False
+        if (target := issue.key.target) == issue.operation:
+            return True
+        # Another operation that gains or loses the target does not excuse the one that keeps it.
+        step = issue.finding.segments[-1].violation.step if issue.finding else None
+        if target in set.intersection(*self._map_targets((step or issue).operation)):
+            return False
         involved = self.list_involved(issue)
-        return issue.key.target == issue.operation or any(
-            issue.key.target in self._collect_optional_targets(name) for name in involved
-        )
+        return any(target in self._collect_optional_targets(name) for name in involved)
 
     def _collect_optional_targets(self, name: str) -> set[str]:
         """Return the targets that only one release has, if the other has none of its own.
