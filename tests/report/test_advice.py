@@ -27,7 +27,8 @@ from tests.support.rewrites import Case, parse_document
 ACCEPTED_MODELS = (
     "capture_fix claim_fix confirmation_mail_fix join_of_three_fix kind_that_nobody_sends_fix "
     "refund_through_other_external_fix sweeper_fix two_emails_fix two_entities_one_literal_fix "
-    "two_step_saga_fix upsert_if_absent_fix webhook_without_charge_fix"
+    "two_step_saga_fix upsert_if_absent_fix webhook_without_charge_fix counted_unit_fix "
+    "ready_row_fix"
 )
 FAULTY_DIRECTORIES = (
     "coarse_inbox_key copies_diverge duplicate_absorbed_by_receiver early_call_at_provider "
