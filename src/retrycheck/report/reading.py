@@ -97,17 +97,11 @@ class _BlockerResolver:
         try:
             (set_id,) = self._set_ids[obligation_id]
             if set_id not in self._lists:
-                keys = sorted(self.collect_keys(set_id), key=self._ranks.__getitem__)
+                keys = sorted(self._expand_keys(self._sets[set_id]), key=self._ranks.__getitem__)
                 self._lists[set_id] = tuple(map(self._blockers.__getitem__, keys))
         except KeyError as error:
             raise InvalidReportError(f"the report lacks the blockers {error}") from error
         return self._lists[set_id]
-
-    def collect_keys(self, set_id: str) -> set[str]:
-        try:
-            return self._expand_keys(self._sets[set_id])
-        except KeyError as error:
-            raise InvalidReportError(f"the report lacks the blockers {error}") from error
 
     @cached_property
     def _ranks(self) -> dict[str, int]:
@@ -156,6 +150,7 @@ class LazyReport:
         self.root_causes = outline.root_causes
         self.blocker_set_ids = outline.blocker_set_ids
         self.shared_blockers = outline.shared_blockers
+        self.blocker_sets = outline.blocker_sets
         self._resolver = _BlockerResolver(outline)
         self.encoded_obligations = outline.obligations
         self.encoded_services = outline.services
@@ -228,10 +223,6 @@ class LazyReport:
 
     def resolve_obligations(self, items: Iterable[ObligationReport]) -> dict[str, ObligationReport]:
         return {item.id: self._resolver.resolve_blockers(item) for item in items}
-
-    def collect_blocker_keys(self, set_id: str) -> set[str]:
-        """Return the keys of `shared_blockers` that a set of `blocker_set_ids` stands for."""
-        return self._resolver.collect_keys(set_id)
 
     def iter_further_blockers(self, obligation_id: str, seen: set[str]) -> Iterator[BlockerReport]:
         """Yield the blockers of an obligation of `blocker_set_ids` that no call with `seen` has."""

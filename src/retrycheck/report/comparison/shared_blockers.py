@@ -1,15 +1,17 @@
 """Reduces two long lists of blockers to those whose comparison can show a change."""
 
+import bisect
 import functools
+import operator
 from collections import defaultdict
-from collections.abc import Container
+from collections.abc import Container, Iterable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from retrycheck.report.comparison.issues import INCOMPLETE_CAUSES
 from retrycheck.report.comparison.renames import Renames
-from retrycheck.report.reading import LazyReport
+from retrycheck.report.reading import InvalidReportError, LazyReport
 from retrycheck.schema.findings import BlockerReport
 from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.report import ObligationReport
@@ -18,8 +20,8 @@ from retrycheck.schema.requirements import get_service_name
 # If no more obligations differ only in their sets of blockers, each gets its own change.
 MAX_COMPARED_COUNT = 50
 
-# The indexes of blockers in the list of a `BlockerFilter`.
-_Members = frozenset[int]
+# A bit for each blocker in the list of a `BlockerFilter`.
+_Members = int
 
 
 class _Difference(NamedTuple):
@@ -45,9 +47,10 @@ class BlockerFilter:
         self._edited_services = set(renames.service_names)
         self._indexes: dict[BlockerReport, int] = {}
         self._goals: list[str] = []
-        self._goal_indexes = defaultdict[str, set[int]](set)
-        self._affected_indexes = set[int]()
-        self._map_keys = functools.cache(self._index_shared_blockers)
+        self._sorted_goals: list[str] = []
+        self._goal_members = defaultdict[str, _Members](int)
+        self._affected_members = 0
+        self._key_members = defaultdict[LazyReport, dict[str, _Members]](dict)
         self._get_set = functools.cache(self._read_set)
         self._get_difference = functools.cache(self._compute_difference)
 
@@ -65,10 +68,8 @@ class BlockerFilter:
             if (old_id, set_id) not in group_keys:
                 old, new = self._get_set(base, *old_id), self._get_set(report, *set_id)
                 difference = self._get_difference(old, new)
-                indexes = set[int]().union(
-                    *map(self._goal_indexes.__getitem__, difference.changed_goals)
-                )
-                group_keys[old_id, set_id] = (old & indexes, new & indexes), difference
+                mask = _join_members(map(self._goal_members.__getitem__, difference.changed_goals))
+                group_keys[old_id, set_id] = (old & mask, new & mask), difference
             group_key, difference = group_keys[old_id, set_id]
             if difference.includes(name):
                 selected[name] = 0
@@ -95,27 +96,47 @@ class BlockerFilter:
     def _get_members(self, report: LazyReport, obligation: ObligationReport) -> _Members:
         if set_id := report.blocker_set_ids.get(obligation.id):
             return self._get_set(report, *set_id)
-        return frozenset(map(self._index_blocker, obligation.blockers))
+        return _join_members(map(self._index_blocker, obligation.blockers))
 
     def _read_set(self, report: LazyReport, set_id: str) -> _Members:
-        return frozenset(
-            map(self._map_keys(report).__getitem__, report.collect_blocker_keys(set_id))
-        )
+        try:
+            return self._join_keys(report, report.blocker_sets[set_id])
+        except KeyError as error:
+            raise InvalidReportError(f"the report lacks the blockers {error}") from error
 
-    def _index_shared_blockers(self, report: LazyReport) -> dict[str, int]:
-        return {key: self._index_blocker(item) for key, item in report.shared_blockers.items()}
+    def _join_keys(self, report: LazyReport, keys: Sequence[str]) -> _Members:
+        """Replace each key whose blocker has `members` with those."""
+        known = self._key_members[report]
+        for key in set(keys).difference(known):
+            if key not in known:
+                blocker, known[key] = report.shared_blockers[key], 0
+                known[key] = (
+                    self._join_keys(report, blocker.members)
+                    if blocker.members
+                    else self._index_blocker(blocker)
+                )
+        return _join_members(map(known.__getitem__, keys))
 
-    def _index_blocker(self, blocker: BlockerReport) -> int:
+    def _index_blocker(self, blocker: BlockerReport) -> _Members:
         index = self._indexes.setdefault(blocker, len(self._goals))
         if index == len(self._goals):
             self._goals.append(blocker.goal)
-            self._goal_indexes[blocker.goal].add(index)
+            if blocker.goal not in self._goal_members:
+                bisect.insort(self._sorted_goals, blocker.goal)
+            self._goal_members[blocker.goal] |= 1 << index
             is_edited = get_service_name(blocker.goal) in self._edited_services
             if is_edited or blocker.cause in INCOMPLETE_CAUSES:
-                self._affected_indexes.add(index)
-        return index
+                self._affected_members |= 1 << index
+        return 1 << index
 
     def _compute_difference(self, old: _Members, new: _Members) -> _Difference:
-        changed_indexes = (old ^ new) | (new & self._affected_indexes)
-        goals = set(map(self._goals.__getitem__, changed_indexes))
-        return _Difference(goals, min(set(map(self._goals.__getitem__, new)) - goals, default=None))
+        changed, goals = (old ^ new) | (new & self._affected_members), set[str]()
+        while changed:
+            goals.add(goal := self._goals[changed.bit_length() - 1])
+            changed &= ~self._goal_members[goal]
+        kept = (g for g in self._sorted_goals if new & self._goal_members[g] and g not in goals)
+        return _Difference(goals, next(kept, None))
+
+
+def _join_members(parts: Iterable[_Members]) -> _Members:
+    return functools.reduce(operator.or_, parts, 0)
