@@ -36,3 +36,8 @@ as slow, or every later edit of it would skip them.
 Running the base first and the model second cannot share one deadline: the base can use all of it. They now run together. A check of the base that has been searched for 10 s
 is skipped once nothing else is left, and the cache remembers it. Unlike on the service, nothing finishes that check later, so two rules keep the skip harmless. If the comparison
 turns out to need the check, it runs after all. And no new check is skipped before twice the time of planning has passed, or the wide handlers of a large model would never fill its cache.
+
+## The client
+
+`submit` looked at its deadline only between two polls of a comparison. A reply that kept arriving, a byte at a time, held it for ever, and so did a base with a longer deadline. A limit on the whole command would
+have cut off a run whose deadline an outage had extended. So the transport's limit starts when a reply first shows that the run has ended, and it shortens every later read, retry and pause.

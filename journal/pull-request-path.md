@@ -37,9 +37,24 @@ Single runs. Seeds differ more than most changes do, and so does the delay by th
 The tangled load of seed 7601 ended twice at `90cc53fe`, but a timeout cut the later verification both times. The second run, with a delay of 206, had an empty cache of 134 s and a slowest
 pull request of 60 s. The times of the first were not kept.
 
+## Small changes
+
+Each was measured alone, *busy*.
+
+| Change | Gain |
+|---|---|
+| A run prefers a planner whose last model it edits | `publish` took 5.6 s "after any edit" because the benchmark made three, and each went to another planner that had never seen the component's file names. On a third of the company with 3 planners, the first three took 1.6, 1.1 and 0.5 s, and later ones as long as a pull request |
+| Sets of blockers are bit masks in a comparison | 30 tangled edits: 7.6 and 7.9 CPU-seconds before, 6.3 to 6.7 after, with equal output |
+| No chunk of obligations in a renderer's cache of services | a ninth of the decodings of services, and no measurable time |
+| A cache of wrapped texts | `github` on a third of the company: 0.62 and 0.65 s before, 0.36 and 0.51 after. JUnit: within the noise |
+| The cache of report pages grows to the largest report | Ten companies did not fit 128 MiB, and each comparison took over a second. A test counts the reads; it was not timed again here |
+| One read for a small file, in the client | 1.4 ms of 120. Not kept |
+
+**What stands in the way of the client.** Of 120 ms before the admission, Python's start takes 17, imports 55, reading 918 files in 458 directories 16 to 25, and hashing 8. Two thirds of the imports are the standard
+library. Only a resident process or another language would remove them, and a CI job starts with neither. So the client and its comparison alone use about three quarters of the target of 0.2 s.
+
+The rest of a tangled comparison is spread out: a quarter decodes JSON, a quarter counts exempt paths, and a fifth compares issues.
+
 ## Open
 
-- At a quarter of the size, a run cost the planners 3.2 CPU-seconds on two seeds, and 0.24 on the third. A guess, not verified: a model of up to seven manifest pages counts as small, so each planner plans it cold.
-- In the worst run above, the median time outside the service was 1.6 s. The host's delay may explain it.
-- `publish` of the whole company as one component takes 5.6 s after any edit. It was not profiled.
 - No planner is interrupted within one call, so a call that takes minutes would still hold its runs past their deadline.
