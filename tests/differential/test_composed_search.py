@@ -25,7 +25,13 @@ from retrycheck.slices.engines import SearchBudget
 from retrycheck.slices.results import create_unknown
 from retrycheck.slices.searches import FULL_LIMITS, ScenarioSearch
 from retrycheck.slices.slices import edit_composition
-from tests.differential.test_kernel import BUDGET, RANDOM_STATE_LIMIT, compare_search, list_samples
+from tests.differential.test_kernel import (
+    BUDGET,
+    RANDOM_STATE_LIMIT,
+    DisagreementError,
+    compare_search,
+    list_samples,
+)
 from tests.support.kernel_searches import lower_samples, search_list
 from tests.support.models import load_document
 from tests.support.random_flows import generate_flow_model
@@ -96,6 +102,11 @@ def test_kernel_agrees_with_the_interpreter(seeds, monkeypatch):
             for sample in (samples[0], *rng.choices(samples, k=2)):
                 outcomes[compare_search(slice_, semantics, sample, RANDOM_STATE_LIMIT)[0]] += 1
     assert outcomes["too large"] < 2 * (outcomes["states"] + outcomes["violation"])
+
+
+@pytest.mark.xfail(strict=True, raises=DisagreementError, reason="The kernel has more states.")
+def test_kernel_agrees_on_a_generated_key_that_expires(monkeypatch):
+    test_kernel_agrees_with_the_interpreter([32_000_059], monkeypatch)
 
 
 @pytest.mark.parametrize("seeds", list_seed_batches(48), ids=str)
