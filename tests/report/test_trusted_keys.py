@@ -93,7 +93,9 @@ def test_renamed_from_of_the_base_is_not_listed_again(text, old_name, name):
 
 
 def test_new_exclusion_of_duplicate_records_is_a_weakening():
-    (change,) = compare_reports(*open_reports(RATING, EXCLUDED)).regressions
+    # The verdicts are drawn from keys that include the checker's version, so they can differ too.
+    regressions = compare_reports(*open_reports(RATING, EXCLUDED)).regressions
+    (change,) = (change for change in regressions if change.id == "rating.rate")
     assert (change.id, change.kind) == ("rating.rate", "weakened")
     assert "`duplicate_records: excluded`" in change.causes[0]
 
