@@ -32,6 +32,11 @@ def test_a_leaf_that_reaches_a_limit_leaves_the_other_cubes_as_subtasks(monkeypa
     assert (record.summary.limit, record.subtask_count) == ("a counter overflowed", 2)
 
 
+def test_a_trace_survives_a_download_over_a_link_that_stays_cut():
+    statistics = run_seed(20232)
+    assert statistics["inject_partition"] and statistics["TraceReport"]
+
+
 def test_a_seed_determines_the_execution():
     assert [run_seed(seed) for seed in range(10)] == [run_seed(seed) for seed in range(10)]
 

@@ -103,10 +103,13 @@ class RunningEpoch:
     def find_timeout(
         self, stall_timeout_seconds: float, is_tracing: bool, now: float
     ) -> EpochTimeout | None:
+        """A trace needs no peers, unless a log must be downloaded, which then stalls it."""
         delay_seconds = _ACCUSATION_TICKS * self._settings.tick_seconds
-        if now - self._accusation_time >= delay_seconds and not is_tracing:
-            return EpochTimeout(choose_suspects(self._broken_links))
-        return EpochTimeout([]) if now - self._progress_time > stall_timeout_seconds else None
+        is_accused = now - self._accusation_time >= delay_seconds and not is_tracing
+        is_stalled = now - self._progress_time > stall_timeout_seconds
+        return (
+            EpochTimeout(choose_suspects(self._broken_links)) if is_accused or is_stalled else None
+        )
 
     def collect_result(
         self, worker_id: str, report: messages.FinalReport, task: SearchTask
