@@ -269,6 +269,8 @@ class Coordinator:
         ):
             return
         last_rounds = (inventory.last_round for inventory in self._round.inventories.values())
+        # Each move prolongs a replay, and no base advances while replays follow each other.
+        may_move = self._backlogs.are_moves_useful() and not ledger.replay_targets
         request = planning.PlanRequest(
             context,
             holders,
@@ -278,7 +280,7 @@ class Coordinator:
             self._exhausted_capacity,
             self._should_balance,
             self._backlogs.handicaps,
-            self._backlogs.are_moves_useful(),
+            may_move,
         )
         plan = planning.plan_epoch(request, settings)
         has_all_workers = len(workers) >= self._port.get_worker_limit()
