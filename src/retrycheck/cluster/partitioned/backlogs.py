@@ -14,7 +14,7 @@ _BACKLOG_FACTOR = 2
 _SHRINKING_FRACTION = 0.75
 # A move needs a difference of two, so this step moves two partitions at first.
 _HANDICAP_STEP = 3
-_END_DIVISOR = 100
+_END_DIVISOR = 400
 
 
 class BacklogMonitor:

@@ -405,7 +405,9 @@ class Coordinator:
             backlogs.update_handicaps(len(plan.owners) // len(plan.workers) * 3 // 4, self._now)
         handicap = sum(backlogs.handicaps[worker.worker_id] for worker in plan.workers)
         is_uneven = not is_memory_bound and is_unbalanced(plan.owners, worker_count, handicap)
-        has_churn = self._now - self._loss_time < self._settings.churn_seconds
+        # A new epoch costs about a second, and the next death would bring one anyway.
+        is_old = self._now - running.start_time >= self._settings.churn_seconds
+        is_calm = is_old and not self._ledger.replay_targets
         should_balance = running.is_settled and (growth >= _GROWTH_FACTOR or is_uneven)
         if self.membership.has_recalled_worker(running.members):
             self._begin_epoch("the scheduler recalled workers")
@@ -417,7 +419,7 @@ class Coordinator:
         elif should_balance:
             self._should_balance = True
             self._begin_epoch("workers have joined, or their shares are uneven")
-        elif backlogs.has_new_handicaps and running.is_settled and not has_churn:
+        elif backlogs.has_new_handicaps and running.is_settled and is_calm:
             self._begin_epoch("some workers have a backlog")
         else:
             self._commit_saved_logs()

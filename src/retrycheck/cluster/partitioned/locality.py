@@ -16,6 +16,7 @@ from retrycheck.search.visited import PackedStateSet
 
 _MAX_STEP_COUNT = 96
 _REPEAT_DIVISOR = 8
+_SMALL_LEAF_DIVISOR = 32
 _SET_MEMORY_BYTES = 2**28
 
 
@@ -44,8 +45,13 @@ def measure_owner_masks(space: StateSpace, beam_width: int) -> tuple[OwnerMask, 
 
 
 def choose_owner_mask(masks: Sequence[OwnerMask], min_value_count: int) -> bytes:
-    """Return the first with `min_value_count` values, or else no bytes, which hash all bits."""
-    return next((each.bits for each in masks if each.value_count >= min_value_count), b"")
+    """Return the first with `min_value_count` values. No bytes stand for all bits.
+
+    If all have fewer, the leaf is probably small, so that few rounds matter more than the spread.
+    """
+    enough = [each for each in masks if each.value_count >= min_value_count]
+    few = [each for each in masks if _SMALL_LEAF_DIVISOR * each.value_count >= min_value_count]
+    return next((each.bits for each in (*enough, *few)), b"")
 
 
 def _expand_all_states(buffer: SuccessorBuffer, states: States) -> bool:

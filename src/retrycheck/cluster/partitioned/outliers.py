@@ -28,6 +28,11 @@ _LINK_STALLED_FRACTION = 0.5
 _LATE_WINDOW_COUNT = 3
 # A window lasts until each machine has sent this many reports, which are samples.
 _MIN_REPORT_COUNT = 12
+# A machine with at most one in this many workers costs little to lose. It is excluded if it is
+# busier than the median by this factor and this fraction of the time, in as many windows as a link.
+_SMALL_MACHINE_DIVISOR = 16
+_BUSIER_FACTOR = 1.3
+_BUSIER_FRACTION = 0.15
 # A slow link is late toward half of the machines, this many or all of at least two that it reaches,
 # and toward this multiple of the median. In the rule of three windows, toward the most suffices.
 _MANY_LATE_PEERS = 6
@@ -39,6 +44,10 @@ Resource = Literal["link", "processor", "disk"]
 class Outliers(NamedTuple):
     resource: Resource
     machine_ids: list[str]
+
+
+def _list_lasting(window_counts: dict[str, int]) -> list[str]:
+    return sorted(key for key, count in window_counts.items() if count >= _LATE_WINDOW_COUNT)
 
 
 class OutlierDetector:
@@ -55,13 +64,14 @@ class OutlierDetector:
         # The machines whose batches each one has awaited, or that have awaited its batches.
         self._linked_peers = defaultdict[str, set[str]](set)
         self._late_window_counts: dict[str, int] = {}
+        self._busy_window_counts: dict[str, int] = {}
         self._start_window(now)
 
     def begin_epoch(self, workers: Sequence[WorkerInfo], now: float) -> None:
         """The window goes on unless the machines have changed."""
         self._machine_ids = [each.machine_id for each in workers]
         if self._worker_counts.keys() != set(self._machine_ids):
-            self._suspects, self._late_window_counts = {}, {}
+            self._suspects, self._late_window_counts, self._busy_window_counts = {}, {}, {}
             self._linked_peers.clear()
             self._start_window(now)
         self._worker_counts = Counter(self._machine_ids)
@@ -97,8 +107,8 @@ class OutlierDetector:
             Outliers(resource, sorted(machine_ids & previous.get(resource, set())))
             for resource, machine_ids in self._suspects.items()
         ]
-        late_ids = (key for key, n in self._late_window_counts.items() if n >= _LATE_WINDOW_COUNT)
-        candidates.append(Outliers("link", sorted(late_ids)))
+        candidates.append(Outliers("link", _list_lasting(self._late_window_counts)))
+        candidates.append(Outliers("processor", _list_lasting(self._busy_window_counts)))
         return next((each for each in candidates if self._is_minority(each.machine_ids)), None)
 
     def _find_suspects(self, is_recovering: bool) -> dict[Resource, set[str]]:
@@ -118,6 +128,14 @@ class OutlierDetector:
         latest_ids = {key for key in many_ids if len(self._late_peers[key]) == most_count}
         counts = self._late_window_counts
         self._late_window_counts = {key: counts.get(key, 0) + 1 for key in late_ids | latest_ids}
+        usual_busy = 1 - usual_fraction
+        busy_limit = max(_BUSIER_FACTOR * usual_busy, usual_busy + _BUSIER_FRACTION)
+        self._busy_window_counts = {
+            key: self._busy_window_counts.get(key, 0) + 1
+            for key, fraction in fractions.items()
+            if 1 - fraction >= busy_limit
+            and _SMALL_MACHINE_DIVISOR * self._worker_counts[key] <= len(self._machine_ids)
+        }
         if usual_fraction >= _STALLED_FRACTION:
             suspects["link"] = late_ids
             busy = {key for key, each in fractions.items() if _BUSY_FACTOR * each < usual_fraction}

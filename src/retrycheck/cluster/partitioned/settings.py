@@ -7,11 +7,11 @@ class Settings(Value, frozen=True):
     partitions_per_worker: int = 8
     # The search that counts the values of an owner mask, and those that a partition needs.
     beam_width: int = 4096
-    mask_values_per_partition: int = 12
+    mask_values_per_partition: int = 4
     # A worker must have this many states before an uneven spread makes the search hash all bits.
     skewed_state_count: int = 2_000_000
     # A frontier must exceed twice the usual one by this many states before partitions move.
-    backlog_state_count: int = 100_000
+    backlog_state_count: int = 400_000
     # Up to this many workers exchange states directly. More workers use two hops, and three
     # if they form more rows than the second limit.
     direct_worker_limit: int = 32

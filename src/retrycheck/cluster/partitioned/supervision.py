@@ -46,7 +46,7 @@ class RunningEpoch:
         # The partitions in the order of their owners, as the workers report them.
         self._partition_order = np.argsort(plan.owners, kind="stable")
         self._loads = Counter(plan.owners)
-        self._progress_time = now
+        self.start_time = self._progress_time = now
         # The time at which a search that never failed would have begun.
         self._search_start_time = now - ledger.search_seconds
         self._statuses: dict[str, messages.Status] = {}
