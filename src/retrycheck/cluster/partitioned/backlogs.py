@@ -14,7 +14,7 @@ _BACKLOG_FACTOR = 2
 _SHRINKING_FRACTION = 0.75
 # A move needs a difference of two, so this step moves two partitions at first.
 _HANDICAP_STEP = 3
-_END_DIVISOR = 400
+_END_DIVISOR = 20
 
 
 class BacklogMonitor:
@@ -34,11 +34,10 @@ class BacklogMonitor:
         counts, self._last_counts[worker_id] = self._frontier_counts, state_count
         counts[worker_id] = min(state_count, counts.get(worker_id, state_count))
 
-    def are_moves_useful(self) -> bool:
-        """Near the end of a search, each load only delays the last reports."""
+    def has_median_work(self) -> bool:
+        """Near the end of a search it has none, and each load only delays the last reports."""
         usual_count = median(self._last_counts.values() or [0])
-        has_work = _END_DIVISOR * usual_count >= self._settings.backlog_state_count
-        return has_work or self.has_new_handicaps
+        return _END_DIVISOR * usual_count >= self._settings.backlog_state_count
 
     def update_handicaps(self, max_handicap: int, now: float) -> None:
         """Judge the window, if it has ended."""

@@ -270,7 +270,8 @@ class Coordinator:
             return
         last_rounds = (inventory.last_round for inventory in self._round.inventories.values())
         # Each move prolongs a replay, and no base advances while replays follow each other.
-        may_move = self._backlogs.are_moves_useful() and not ledger.replay_targets
+        has_work = self._backlogs.has_median_work() or self._backlogs.has_new_handicaps
+        may_move = has_work and not ledger.replay_targets
         request = planning.PlanRequest(
             context,
             holders,
@@ -394,7 +395,11 @@ class Coordinator:
         has_many_slow = _SLOW_WORKER_DIVISOR * slow_count >= len(self.membership.members)
         if self._exhausted_capacity or has_many_slow:
             return None
-        return self._outliers.find_outliers(bool(self._ledger.replay_targets), self._now)
+        is_recovering, has_work = (
+            bool(self._ledger.replay_targets),
+            self._backlogs.has_median_work(),
+        )
+        return self._outliers.find_outliers(is_recovering, has_work, self._now)
 
     def _adjust_workers(self, running: RunningEpoch) -> None:
         """Move partitions if the workers have changed enough, and else commit the saved logs."""

@@ -96,8 +96,11 @@ class OutlierDetector:
                 peers[machine_id] |= {source_id} - {machine_id}
                 peers[source_id] |= {machine_id} - {source_id}
 
-    def find_outliers(self, is_recovering: bool, now: float) -> Outliers | None:
-        """While the search `is_recovering`, its load is uneven, so no processor is judged."""
+    def find_outliers(self, is_recovering: bool, has_work: bool, now: float) -> Outliers | None:
+        """While the search `is_recovering`, its load is uneven, so two windows judge no processor.
+
+        Unless the median worker `has_work`, the busier machines only finish the search.
+        """
         has_samples = min(self._report_counts.values(), default=0) >= _MIN_REPORT_COUNT
         if now - self._window_start < self._settings.slow_machine_seconds or not has_samples:
             return None
@@ -108,7 +111,8 @@ class OutlierDetector:
             for resource, machine_ids in self._suspects.items()
         ]
         candidates.append(Outliers("link", _list_lasting(self._late_window_counts)))
-        candidates.append(Outliers("processor", _list_lasting(self._busy_window_counts)))
+        if has_work:
+            candidates.append(Outliers("processor", _list_lasting(self._busy_window_counts)))
         return next((each for each in candidates if self._is_minority(each.machine_ids)), None)
 
     def _find_suspects(self, is_recovering: bool) -> dict[Resource, set[str]]:
