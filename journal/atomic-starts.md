@@ -70,3 +70,17 @@ These two were looked at after the measurement, and nothing was changed for them
 
 `tests/search/test_atomic_starts.py` compared the findings with those of the exact search on 900 random optimistic handlers and 500 seeds of two other
 generators, with no difference. With witnesses switched off, 2 of 150 optimistic handlers and two of the four written cases differ, so the comparison can see that fault.
+
+## Where the remaining time goes
+
+One core of a busy machine, at 4, 4, 3, 2. Nothing was tuned on these figures, and no reduction changed.
+
+| Model | Measured | What it would take |
+|---|---|---|
+| `credit_limit` | No obligation ends in 15 s. Each has by then searched 140 to 1,100 leaves of four inputs, most without full symmetry. Race freedom also leaves the atomic search | Comparisons that a relaxed search decides freely, and an argument for them |
+| `dock_assignment` | The relaxed search of three inputs has leaves of 2 million states, and that of race freedom over 4 million | An argument that a write which only aborts other snapshots equals their crash. It fails with `on_error`, and race freedom has further events |
+| `sealed_batches` | 29 CPU-seconds or more, of which 22 are about 330 leaves without any symmetry. Four workers were always busy | Symmetry among inputs whose rows differ |
+| `running_balance` | 15 s of race freedom, with one leaf of 3.7 s | The same |
+
+On 4 cores that leaf was partitioned after 3 s, and then took 9 s more. With reductions, the random walks of a context alone take 1.3 to 4.3 s, and can still miss a code.
+So promotion loses on few workers unless a leaf needs about 10 s. The kernel's 335 to 460 ns for a state were not attacked again.

@@ -7,8 +7,9 @@ DIRECTORY has one subdirectory of traces for each machine.
 
 import json
 import sys
+from bisect import bisect_left
 from collections import Counter, defaultdict
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from pathlib import Path
 
 root, start_time, duration = Path(sys.argv[1]), float(sys.argv[2]), float(sys.argv[3])
@@ -56,6 +57,20 @@ def print_server_events():
             print(f"{now:6.2f} result")
 
 
+def print_completion():
+    """A machine has finished once it has spent 95% of its time for expansions."""
+    times = []
+    for machine in root.iterdir():
+        changes = sorted(
+            (after["time"], after["ms"].get("expand", 0) - before["ms"].get("expand", 0))
+            for path in machine.rglob("worker-*.jsonl")
+            for before, after in pairwise(e for e in read_events(path) if e["kind"] == "sample")
+        )
+        if totals := list(accumulate(change for _, change in changes)):
+            times.append(changes[bisect_left(totals, 0.95 * totals[-1])][0])
+    print("half, 90% and all of the machines had finished after", format_quantiles(times))
+
+
 def print_worker_events():
     phases, periods, machines = defaultdict(list), defaultdict(Counter), defaultdict(Counter)
     for path in root.rglob("worker-*.jsonl"):
@@ -94,3 +109,4 @@ def print_worker_events():
 
 print_server_events()
 print_worker_events()
+print_completion()

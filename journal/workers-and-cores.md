@@ -37,3 +37,8 @@ With one death early in a search of about 5 s, and a load that 30 further disk j
 The gain is at most the time of the load, and the replay already ran during it. It was not measured on real workers. 2,600 further seeds of the simulator passed.
 
 One seed of the suite then met an older fault: if every partition started empty in a new epoch, the known end of a counterexample was kept, had no predecessor, and counted as an error. It is now dropped.
+
+## Measured again
+
+The idempotency of `hot_operation.yaml` at 3, 2, 2, 1 has 46,700,794 states. Through `submit`, on 3 cores of a busy machine and alternately, 3 workers took 6.9, 5.2 and 6.7 s,
+and 96 took 7.3, 6.8 and 6.4 s. The digests were equal, and no leaf was partitioned.

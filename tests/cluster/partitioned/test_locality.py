@@ -1,15 +1,20 @@
 """Owner masks, the cache of successors and the moves of partitions, in the simulator."""
 
+import itertools
 from collections import Counter
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from retrycheck.cluster.interfaces import WorkerInfo
 from retrycheck.cluster.partitioned.assigned import AssignedWork
 from retrycheck.cluster.partitioned.coordinator import Coordinator
 from retrycheck.cluster.partitioned.exchange import Exchange
+from retrycheck.cluster.partitioned.messages import Status
+from retrycheck.cluster.partitioned.outliers import OutlierDetector
 from retrycheck.cluster.partitioned.partitions import Partition
+from retrycheck.cluster.partitioned.settings import Settings
 from retrycheck.cluster.partitioned.successor_cache import SuccessorCache
 from retrycheck.search.visited import PackedStateSet
 from tests.support.partitioned.grid_space import Grid, GridSpace, search_grid
@@ -62,7 +67,7 @@ def test_local_successors_are_not_sent(counts):
 
 
 def test_a_mask_with_too_few_values_is_not_used():
-    simulation = create_simulation(mask_values_per_partition=100)
+    simulation = create_simulation(mask_values_per_partition=1000)
     verify_records(GRID, simulation.run())
     assert not simulation.statistics["owner mask"]
 
@@ -144,6 +149,23 @@ def test_partitions_move_away_from_a_slow_worker():
     simulation.run_until(record_load)
     verify_records(GRID, simulation.records)
     assert loads[0] == 8 and min(loads) <= 6
+
+
+@pytest.mark.parametrize(
+    ("machine_count", "has_work", "expected"), [(20, True, ["0"]), (20, False, []), (8, True, [])]
+)
+def test_a_small_machine_that_stays_busier_is_excluded(machine_count, has_work, expected):
+    detector, found = OutlierDetector(Settings(), 0.0), []
+    workers = [WorkerInfo(str(i), str(i), str(i), 2**30) for i in range(machine_count)]
+    for window in range(1, 4):
+        assert not found
+        detector.begin_epoch(workers, 3.0 * window - 3)
+        for index, sample in itertools.product(range(machine_count), range(20)):
+            is_stalled = sample < (2 if index == 0 else 8)
+            detector.record_status(index, Status(0, (), 0, is_stalled=is_stalled))
+        outliers = detector.find_outliers(True, has_work, 3.0 * window)
+        found = outliers.machine_ids if outliers else []
+    assert found == expected
 
 
 def test_a_search_whose_mask_crowds_a_worker_starts_again_without_it(monkeypatch):
