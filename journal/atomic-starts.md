@@ -79,7 +79,7 @@ One core of a busy machine, at 4, 4, 3, 2. Nothing was tuned on these figures, a
 |---|---|---|
 | `credit_limit` | No obligation ends in 15 s. Each has by then searched 140 to 1,100 leaves of four inputs, most without full symmetry. Race freedom also leaves the atomic search | Comparisons that a relaxed search decides freely, and an argument for them |
 | `dock_assignment` | The relaxed search of three inputs has leaves of 2 million states, and that of race freedom over 4 million | An argument that a write which only aborts other snapshots equals their crash. It fails with `on_error`, and race freedom has further events |
-| `sealed_batches` | 29 CPU-seconds or more, of which 22 are about 330 leaves without any symmetry. Four workers were always busy | Symmetry among inputs whose rows differ |
+| `sealed_batches` | 29 CPU-seconds or more, of which 21 are about 330 leaves without any symmetry. Four workers were always busy | Symmetry among inputs whose rows differ |
 | `running_balance` | 15 s of race freedom, with one leaf of 3.7 s | The same |
 
 On 4 cores that leaf was partitioned after 3 s, and then took 9 s more. With reductions, the random walks of a context alone take 1.3 to 4.3 s, and can still miss a code.

@@ -26,7 +26,7 @@ It took 56.3 s without faults. With a death every 3 s it had 9.5e8 states at its
 | Without faults | 8% | 13% | 17% | 24% | 3% | 37% |
 
 - **Routing cost twice as much as the search.** A state took 2 µs of processor time, and 0.4 µs in one process.
-- **The workers waited for slow machines, not for the barrier.** The host took 30 to 50% of the time of 8 of the 32 machines, for a minute at a time. Those hardly waited.
+- **The workers waited for slow machines, not for the barrier.** The host took 25 to 50% of the time of 8 of the 32 machines, for a minute at a time. Those hardly waited.
 - **A death cost about 1 s,** and the small rounds that should have made it cheap cost a further third of the rate.
 - **A nearly empty round took 0.1 to 0.3 s,** and a leaf has about 60 levels. So each leaf took 8 s or more.
 - **A new epoch reset the detector of slow machines,** which needs 6 s. Under churn it could never have fired.
@@ -39,7 +39,7 @@ It took 56.3 s without faults. With a death every 3 s it had 9.5e8 states at its
 | Drain the rounds in flight around a dead worker, without a rollback | Not built. It needs a second exchange and targets for each route. The cache below gains most of it, and changes no invariant. |
 | Remove duplicates among the successors of one state | There are none. |
 | An owner hash without the attempts | Chosen. three-hops.md had estimated that it saves under half of the traffic. That was wrong: 86% of the successors at 3, 3, 1, 1 change only attempts. |
-| Insert those successors at once, not with their round | Chosen. The leaf of two inputs ends in about 30 rounds instead of 60. |
+| Insert those successors at once, not with their round | Chosen. The leaf of two inputs ends in about 25 rounds instead of 67. |
 | Choose its bits by random walks (`hot-search-mask-by-walks.py`) | Lost. Walks saw about 10 values at a time where the search has 227,000, since few values have most paths. |
 | Count the values in a beam that prefers new ones; in one that keeps one state for each value | 24,491 and 40,182 of those 227,000. The second was chosen. |
 | A mask with subsumption | Lost. A leaf of `hot_running_balance` sent as many states, and logged 197,178 instead of 129,777. |
