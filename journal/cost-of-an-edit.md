@@ -36,9 +36,13 @@ Each left all reports of the edits equal, and the hazards of 3,428 test models.
 | A test for a key does not read its value; collisions are read by service; the analysis of an operation is keyed by content | within the noise: 0.36 and 0.35 tangled, 0.147 and 0.154 ordinary, at scale 0.6. Kept, as the contexts that it spares grow with the company |
 | A reply is followed only toward the operations that await it | it was 15% of the edits of handlers at scale 3; not measured afterwards |
 | A fork takes the lints of whole services | the 8 forks of a cold plan: 64 to 50 |
-| A first plan starts 768 checks before it finds collisions, and the checks of resolved keys start with their obligations | not measured. The collisions had kept the workers idle for 2 to 9 s |
+| A first plan starts 768 checks before it finds collisions, and the checks of resolved keys start with their obligations | not measured. The collisions take 3 to 10 s, during which the workers were idle |
 
 A derived relation that calls one of the same level would be stale after an edit. That was a convention, and now raises an error.
+
+On three new seeds the gains were smaller than on this one: 1.2 to 2.5 times for edits, none for one median with flows, and under a tenth for a cold plan. On seed 7413, 44% of the edits' time is the lint on resends, whose traces read each subscriber behind a busy topic. In the tangled company of seed 7411, a third is the closures over channels, such as `map_field_sources`, which are computed for each start.
+
+To test the invalidation, 22,260 small random edits were applied in sequences of up to 12 to the test models with hazards: a deleted or moved step, another target, key or value, a deleted or copied operation. After each, all contexts equalled those of a new planner, and 5,391 edits changed a hazard. That is weak evidence for rare faults: 6,324 such edits did not find the stale proof below.
 
 ## Wrong guesses, and options that lost
 
@@ -47,7 +51,7 @@ A derived relation that calls one of the same level would be stale after an edit
 - **Step indexes invalidate the value flow.** Labels that survive an insertion looked like the cure. Counting first showed that every edit which repeated the whole fixpoint had also added or removed an edge. Not built.
 - **Origins could be kept by node.** A new send reaches only 763 of 6,580 nodes, and 1,006 of 3,995 sends. But those sends are compared with all others on their channels, upstream of which lie 20,000 of the 27,800 edges, and a new edge changes the *conflicts* of
   nodes that it does not reach. Patching those costs more than the 0.3 to 0.6 s of the fixpoint. An exact update needs a witness for each collision, and an argument for each absence.
-- **Hiding unmentioned fields from the lints** would spare a third of an edit of the busiest topic. A dozen lints read the names of such fields, and missing one would give a wrong proof. The rest of that edit, 5 to 7 s, would still miss its target.
+- **Hiding unmentioned fields from the lints** might spare a third of an edit of the busiest topic. A dozen lints read the names of such fields, and missing one would give a wrong proof. The rest of that edit, 5 to 7 s, would still miss its target.
 - **A tenfold limit on the fan-out.** With flows at scale 3, it leaves 5 of 363 operations at a limit. But 317 of them then have a traced hazard instead, so the operations with any hazard fall only from 1,312 to 1,266, and the lints take 183 s in place of 138.
   In the tangled company it changes nothing, as its cycles decide. Such a query reads thousands of operations, so most edits would repeat it.
 - **Skipping the check of resolved keys for a disproven goal** would hide a second fault of an operation whose first is accepted.
@@ -58,4 +62,4 @@ A derived relation that calls one of the same level would be stale after an edit
   median stays near 0.2. Only deleting `deferred-write`, `resend` and `double-route` in favor of declarations would end that.
 - **Plans are keyed by service, and a slice holds its whole input.** An edit of the busiest topic builds the checks of 184 services again, to find the same reduced slices.
 - **Stored bytes.** A blocker set is named by its content, so one new blocker of the tangled company renames the sets of most obligations: 50 kB of identifiers and 45 kB of sets. Comparisons and released readers rely on those names. The pages of a run take 9 kB, and halving them would enlarge their list as much.
-- **Memory is linear and flat.** In 220 MB of a quarter of the tangled company, the report holds 25, the memos of its descriptions 21, the compiled model 16, and no other line over 11. The tangled company at scale 3 now takes 5.2 GB, as its rollouts no longer render a second whole report.
+- **Memory is linear and flat.** In 220 MB of a quarter of the tangled company, the report holds 25, the memos of its descriptions 21, the compiled model 16, and no other line over 11. The tangled company at scale 3 took 5.1 GiB over 16 edits; an earlier run had exceeded 12 GB. Nothing is loaded lazily or evicted.
