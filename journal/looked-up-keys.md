@@ -75,3 +75,5 @@ it draws a new number, and resolving it would make each second append conflict.
 A lost update on the row of a charge's *customer* was still proven, since two applied calls are assumed to return different values. A new value cannot name an existing row, so a
 member under which the operation inserts nothing is now also checked as equal in two calls. An inbox under such a member has the very steps of a correct one under the charge's
 identifier. It stays proven, with the assumption `distinct-results`: only a declaration on the external could tell them apart, and none was added.
+
+A wide goal with findings paid for them twice. Its resolved check now [stops at the first violation](time-of-the-workers.md).
