@@ -19,10 +19,10 @@ _MAX_FILLING_COUNT = 16
 _is_forking_enabled = True
 
 
-def disable_parallel_maps() -> None:
-    """Make this process and its forks compute each map themselves, unless it `must_fork`."""
+def set_parallel_maps(is_enabled: bool) -> None:
+    """Without them, this process computes each map itself, unless it `must_fork`."""
     global _is_forking_enabled
-    _is_forking_enabled = False
+    _is_forking_enabled = is_enabled
 
 
 def count_usable_cores() -> int:

@@ -11,6 +11,8 @@ import secrets
 import time
 from collections.abc import Callable, Mapping
 
+from msgspec.structs import replace
+
 from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
 from retrycheck.client.protocol import RunProgress
 from retrycheck.cluster.pool import WorkerPool
@@ -227,8 +229,6 @@ class RunExecution:
         call = PlannerCall(
             lease.manifest, self.size, lease.submitter, end_time, restart, self._is_wide
         )
-        if call.is_wide:
-            self._finish_planning()
         is_isolated, may_fork = self._is_isolated(), self._may_use_memos()
         async with planners.use_planner(call, is_isolated, is_long, may_fork) as assignment:
 
@@ -239,6 +239,7 @@ class RunExecution:
             self._planner = assignment.planner
             self.timer.start_phase("planner_call")
             request = self._build_request(options, damaged_digests)
+            request = replace(request, may_fork=planners.has_cores_for_forks(assignment.slot))
             outcome = await assignment.planner.execute_run(request, finish_planning)
             if outcome.state == "finished" and not assignment.is_planning:
                 assignment.record_results()

@@ -49,7 +49,7 @@ _BLOCKED_INTERVAL_COUNT = 10
 # A signal has stopped it, so it is not merely slow, and none of its runs is the cause.
 _STOPPED_INTERVAL_COUNT = 2
 _WATCH_INTERVAL_SECONDS = 1.0
-_NICENESS_INCREMENT = 10
+_NICENESS_INCREMENT = 4
 _REQUEST_DECODER = msgspec.msgpack.Decoder(ServerRequest)
 _NOTIFICATION_DECODER = msgspec.msgpack.Decoder(RunPlanned | CheckNotification)
 _LOGGER = logging.getLogger(__name__)

@@ -20,7 +20,7 @@ class ExecuteRun(Request, frozen=True):
     carries those chunks of `damaged_digests` that the report has, which repairs them.
     With `ownership`, a component that declares something for another makes the run invalid.
     `head_manifest` is that of the run's base, which it would replace. Later runs are likely to be
-    edits of one that `is_base`.
+    edits of one that `is_base`. If it `may_fork`, long computations use further cores.
     """
 
     run_key: str
@@ -41,6 +41,7 @@ class ExecuteRun(Request, frozen=True):
     total_outage_seconds: float = 0.0
     is_base: bool = False
     may_use_snapshot: bool = True
+    may_fork: bool = True
 
 
 class PreloadModel(Request, frozen=True):

@@ -13,14 +13,14 @@ from collections.abc import AsyncIterator
 
 from retrycheck.service.planner.backend import PlannerBackend
 from retrycheck.service.planner.sizes import is_cold, is_edit_of
-from retrycheck.service.planner.slots import Assignment, PlannerCall
+from retrycheck.service.planner.slots import LONG_RUN_FACTOR, Assignment, PlannerCall, Slot
 from retrycheck.service.planner.supply import PlannerSupply
 from retrycheck.service.planner.wide_runs import WideRuns
 from retrycheck.service.tasks import TaskSet
 
 _WIDE_RUNS_PER_PLANNER = 2
-# After this many of its exclusive periods, a wide run yields the CPU, and its planner ends with it.
-_LOW_PRIORITY_FACTOR = 3
+# Beyond this size, forks for the lints of an edit cost more time and memory than they save.
+_MAX_FORKED_BYTES = 2 * 2**30
 _POLL_SECONDS = 0.05
 
 
@@ -57,6 +57,14 @@ class PlannerPool:
         """
         sizes = [slot.assigned_size for slot in self.supply.slots]
         return sum(is_cold(size, max(sizes)) for size in sizes) or int(self._are_all_loading())
+
+    def has_cores_for_forks(self, slot: Slot) -> bool:
+        """Forks shorten one run, but they repeat work, which a busy server cannot afford."""
+        if slot.is_loading_cold or not slot.warm_size:
+            return True
+        busy_count = self._count_planning_slots() + self._wide_runs.count_runs()
+        is_idle = busy_count <= max(self.planner_count // 2, 1)
+        return is_idle and slot.warm_memory_bytes <= _MAX_FORKED_BYTES
 
     def _are_all_loading(self) -> bool:
         return bool(self.supply.slots) and all(slot.is_loading_cold for slot in self.supply.slots)
@@ -142,8 +150,12 @@ class PlannerPool:
         for slot in list(self.supply.slots):
             if (wide := next(filter(self._is_wide, slot.planning), None)) is None:
                 continue
-            self.supply.remove_slot(slot)
             may_continue = self._wide_runs.try_acquire(wide.call)
+            # A restart wastes the run's work, and that just when the planners are saturated.
+            end_time = wide.start_time + LONG_RUN_FACTOR * slot.exclusive_seconds
+            if not may_continue and time.monotonic() < end_time:
+                continue
+            self.supply.remove_slot(slot)
             for each in slot.assignments:
                 if each.call.restart and not (each is wide and may_continue):
                     each.call.restart(each is wide)
@@ -167,7 +179,7 @@ class PlannerPool:
     async def _follow_wide_run(self, wide: Assignment) -> None:
         """Take the planner back after a run that was not very long, as it has memoized much."""
         slot, template = wide.slot, self.supply.template
-        end_time = wide.start_time + _LOW_PRIORITY_FACTOR * slot.exclusive_seconds
+        end_time = wide.start_time + LONG_RUN_FACTOR * slot.exclusive_seconds
         try:
             while slot.assignments and (not wide.is_planning or time.monotonic() < end_time):
                 await asyncio.sleep(_POLL_SECONDS)

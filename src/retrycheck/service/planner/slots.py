@@ -14,6 +14,9 @@ EXCLUSIVE_SECONDS = 2.0
 # A fork costs time in proportion to its memory, so a larger planner is exclusive for longer.
 _EXCLUSIVE_SECONDS_PER_GIB = 2.0
 
+# After this many such periods, a wide run gets a low priority, or gives up a shared planner.
+LONG_RUN_FACTOR = 5
+
 # A planner that has not answered for this long is evaluating or rendering a wide edit.
 _STALL_SECONDS = 0.25
 _LARGE_RUN_CHECK_COUNT = 200
@@ -81,8 +84,9 @@ class Slot:
             now - each.start_time < self.exclusive_seconds for each in self.assignments
         ):
             return False
+        seconds = self.exclusive_seconds * (LONG_RUN_FACTOR if self.warm_size else 1)
         return all(
-            now - each.start_time >= self.exclusive_seconds
+            now - each.start_time >= seconds
             and (each.call.submitter != call.submitter or each.call.end_time > now >= call.end_time)
             for each in self.planning
         )
