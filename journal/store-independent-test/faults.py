@@ -343,6 +343,13 @@ class Sqlite(System):
                 file.write(bytes(4096))
         time.sleep(3 * TAIL_SECONDS)
 
+    def inject_zeros_live(self):
+        with self.get_file().open("r+b") as file:
+            for _ in range(5):
+                file.seek(self.rng.randrange(self.get_file().stat().st_size // 4096) * 4096)
+                file.write(bytes(4096))
+        time.sleep(3 * TAIL_SECONDS)
+
     def inject_header(self):
         with self.keep_killed(0, 1):
             self.inject_header_live()
@@ -393,7 +400,9 @@ class StockServer(PostgresServer):
 
     def request_promotion(self):
         with contextlib.suppress(psycopg.OperationalError):
-            return self.query("SELECT NOT pg_is_in_recovery() OR pg_promote()") == [(True,)]
+            # A query that waits for the promotion can block the replay for 30 s.
+            sql = "SELECT CASE WHEN pg_is_in_recovery() THEN NOT pg_promote(false) ELSE true END"
+            return self.query(sql) == [(True,)]
 
 
 class Postgres(System):
@@ -455,6 +464,21 @@ class Postgres(System):
         self.save_store()
         time.sleep(2 * TAIL_SECONDS)
         self.put_back_store()
+
+    def inject_zeros(self):
+        """The first page of each table becomes zeros, without the indexes."""
+        tables = (*Replicated.TABLES, "log_segments")
+        rows = [self.primary.query(f"SELECT pg_relation_filepath('{name}')") for name in tables]
+        with self.keep_paused(0, 1):
+            self.primary.query("CHECKPOINT")
+            self.primary.kill()
+            for ((name,),) in rows:
+                with (self.primary.get_data_path() / name).open("r+b") as file:
+                    file.write(bytes(PAGE_BYTES))
+            self.primary.start()
+        self.standby.kill()
+        self.standby.follow_primary(self.primary)
+        time.sleep(3 * TAIL_SECONDS)
 
     def inject_stale_publications(self):
         self._lose_writes("publications")
