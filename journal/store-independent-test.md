@@ -87,3 +87,63 @@ The harness now follows that procedure. It did not at first, so the first histor
 - The first cancellations had no `Content-Length`, and got 411. The histories with seed 1, and PostgreSQL's with seed 2, therefore test none.
 
 Not tested: power loss, a full disk, network partitions, poolers, stores above a few MB, and more than two servers.
+
+## The second test: schema 6, replacement and retirement
+
+Another model, which had written none of the store, repeated the test with new seeds, and then fixed what it found. It added these promises and faults.
+
+| Promise | Document |
+|---|---|
+| A fault gives no wrong verdict. 15% of the models now have a double charge, and each report's verdicts are compared | the brief |
+| `store replace` loses nothing, needs no restart of a server, and is safe to interrupt and repeat (`replacements.py`) | store |
+| After backups have retired segments, every repair still works. Each backup of the harness keeps one covered segment, and not a week's | acknowledgement-log |
+| A dead or stopped planner is replaced, and a stopped `admin` blocks nobody | operations |
+| Servers of the previous release keep working during an upgrade. Set `EARLIER_SOURCE` to its `src`, here that of `a08ba34c` | operations |
+
+Up to four histories shared four cores. "Fixed" is `06a35736`, and "fixed*" the same fixes before a rebase.
+
+| Store | Seed | Code | Runs | Publications | Revocations | Faults | Result |
+|---|---|---|---|---|---|---|---|
+| `postgres` | 21 | `58ae21dd` | 1,234 | 289 | 40 | 11 | no violation |
+| `replacements` | 22 | `58ae21dd` | 673 | 144 | 33 | 9 | the harness ran out of addresses, so no final reading. No violation until then |
+| `sqlite` | 23 | `58ae21dd` | 1,208 | 302 | 63 | 15 | no violation |
+| `postgres`, upgraded | 24 | `58ae21dd` | 844 | 231 | 30 | 11 | no wrong reply, but **a false `data_lost`** |
+| `sqlite-two-logs` | 25 | `58ae21dd` | not counted | | | 9 | **no recovery, and over 12 GB of memory** |
+| `sqlite-two-logs` | 25 | fixed* | 1,402 | 362 | 62 | 15 | no violation |
+| `postgres`, upgraded | 24 | fixed* | 1,490 | 365 | 47 | 15 | no violation |
+| `replacements` | 26 | fixed | 1,093 | 295 | 51 | 11 | no violation |
+| `replicated`, upgraded | 27 | fixed | 1,437 | 315 | 54 | 12 | no violation |
+| `sqlite` | 28 | fixed | 945 | 231 | 36 | 12 | no violation |
+| `postgres` | 29 | fixed | 918 | 195 | 19 | 9 | no violation |
+
+The six histories after the fixes have 88,217 requests, and no report with an unknown by `fault`. Their faults, in order:
+
+| Seed | Faults |
+|---|---|
+| 25 | `stopped_admin planner_pause retirement store_before_retirement empty_wal_live server_down_during_retirement header_live log_before_retirement wal_zeros_live store_before_retirement planner_kill old_copy_overwrite_live stopped_admin restore wal_zeros_live` |
+| 24 | `server_kill retirement upgrade retirement failover upgrade retirement stale_segments empty_store_live store_before_retirement failover_with_killed_server restore_before_retirement stale_runs log_before_retirement failover` |
+| 26 | `replace_and_kill_command replace_and_kill_leader replace_and_cut_successor replace_leader replace_and_cut_third replace_and_kill_all replace_and_cut_leader replace_and_kill_third retirement replace_and_kill_successor leader_kill` |
+| 27 | `upgrade upgrade node_upgrade retirement leader_kill replicated_zeros leader_lost_write planner_kill all_nodes_kill empty_store_after_backup leader_pause old_log` |
+| 28 | `retirement retirement zeros_live wal_zeros_live zeros_live planner_kill empty_wal retirement zeros_live stopped_admin header server_pause` |
+| 29 | `retirement retirement zeros failover planner_pause retirement zeros stale_publications failover_with_no_server` |
+
+Killed and paused workers (23) and lost logs (21, 23) ran only before the fixes. The upgrade from `771f902` kept 671 of 671 reports on SQLite and 739 of 739 on PostgreSQL.
+
+| Finding | Found by | Fix |
+|---|---|---|
+| The rebuild of a malformed SQLite file reset the row that holds the time of the retirement, like a count. Each merge then listed 1.8 billion absent records, also after a restart | the load | The rebuild skips that row, and a merge looks only for the first absent record, so no damaged count can do the same |
+| A backup retired segments while a server of schema 5 ran. That server reported them as lost, could not read the new backup, and the servers answered 503 | reading, then the load | No retirement before schema 6, or while a server has another checker version. A server of schema 5 that starts after a retirement still does this |
+| A retirement replaces counts by seconds, so their sum falls if the segments had over one record a second. A store from before it passed the check of each transaction, for up to half a second | reading, then a test | The check also compares the time of the retirement |
+| A replaced node could confirm commits | a test | [its own entry](store-node-replacement.md) |
+
+Two of these come from keeping a time in a column of counts. A table of its own would be cleaner, but the row travels with the counts through backups, checkpoints and merges.
+
+Wrong guesses and errors of the harness:
+
+- The oracle first expected two obligations of the faulty model, and `check` gives three. The first histories were judged again.
+- In history 23 the stopped `admin` went on and committed. The harness's shell exited just then, and the kernel sends SIGCONT to an orphaned process group. The harness now asserts the kill.
+- Failovers took up to 44 s, because the harness's own `pg_promote` blocked the replay.
+- The oracle does not judge a 503 `data_lost` that ends in time, so only the servers' logs showed the false one.
+
+Not tested: power loss, a full disk, poolers, large stores, more than two servers, a replacement among mixed releases, and store nodes of `771f902`.
+The models are small, so no fault here hit a long search.
