@@ -115,8 +115,9 @@ Up to four histories shared four cores. "Fixed" is `06a35736`, and "fixed*" the 
 | `replicated`, upgraded | 27 | fixed | 1,437 | 315 | 54 | 12 | no violation |
 | `sqlite` | 28 | fixed | 945 | 231 | 36 | 12 | no violation |
 | `postgres` | 29 | fixed | 918 | 195 | 19 | 9 | no violation |
+| `sqlite-two-logs` | 30 | `cc5cd3c0` | 343 | 79 | 20 | 6 | no violation |
 
-The six histories after the fixes have 88,217 requests, and no report with an unknown by `fault`. Their faults, in order:
+The seven histories after the fixes have 92,143 requests, and no report with an unknown by `fault`. Their faults, in order:
 
 | Seed | Faults |
 |---|---|
@@ -126,8 +127,9 @@ The six histories after the fixes have 88,217 requests, and no report with an un
 | 27 | `upgrade upgrade node_upgrade retirement leader_kill replicated_zeros leader_lost_write planner_kill all_nodes_kill empty_store_after_backup leader_pause old_log` |
 | 28 | `retirement retirement zeros_live wal_zeros_live zeros_live planner_kill empty_wal retirement zeros_live stopped_admin header server_pause` |
 | 29 | `retirement retirement zeros failover planner_pause retirement zeros stale_publications failover_with_no_server` |
+| 30 | `worker_kill worker_pause no_log planner_kill planner_pause server_kill` |
 
-Killed and paused workers (23) and lost logs (21, 23) ran only before the fixes. The upgrade from `771f902` kept 671 of 671 reports on SQLite and 739 of 739 on PostgreSQL.
+The upgrade from `771f902` kept 671 of 671 reports on SQLite and 739 of 739 on PostgreSQL.
 
 | Finding | Found by | Fix |
 |---|---|---|
