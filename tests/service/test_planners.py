@@ -371,7 +371,8 @@ def test_run_that_loses_every_planner_continues_on_a_fork_of_the_template(deploy
 def test_wide_runs_leave_the_planners_to_small_runs_of_the_same_submitter(
     sqlite_deployment, tmp_path
 ):
-    server = LoggedServer(sqlite_deployment, tmp_path / "first").start(SLOW_PLANNING)
+    prelude = "from retrycheck.service.planner import slots\nslots.EXCLUSIVE_SECONDS = 0.5\n"
+    server = LoggedServer(sqlite_deployment, tmp_path / "first").start(prelude + SLOW_PLANNING)
     sqlite_deployment.start_workers(server.node)
     client, files = server.client, create_large_files()
     assert_proven(client, base_id := client.submit_run(files).id)
