@@ -46,3 +46,13 @@ With a quarter of the runs in a merge queue, 253 of 1,057 checks of over a secon
 | Claim each check in the store | A commit for each run, to save checks of 20 ms |
 | Give a run to the server of its base | The queue has no column for it, and one server would get a whole merge queue |
 | **Name the checks that have run for 0.3 s in the notices between servers** | Chosen. A lost notice costs a duplicate. Faster checks can still run twice |
+
+After that, at most 26 of 258 such checks, with 9% of their time, overlapped. That run had other edits, and the count includes different checks of one goal.
+
+## A saturated server
+
+With 420 services, a saturated server that had planned the base itself ended 5.5 runs/s, but each that joined from the snapshot only 2.5 to 3.3, and up to 88 of its runs waited as wide ones. Under contention most
+edits plan for 2 s. Without room they lost that work, and at a niceness of 10 the others hardly ran. Forks for lints took about a quarter of the machine.
+
+Now a run without room keeps its planner for five times as long, the niceness is 4, waiting wide runs stop further claims, and a server that is over half busy forks for no edit. Made together, these gave 3.9 to 5.1 runs/s
+on each of four servers from the snapshot, and the kernel's share fell from 22% to 7%. The price is that an edit of the busiest topic takes 45 to 60 s on a busy server.

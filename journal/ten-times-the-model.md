@@ -79,3 +79,42 @@ One machine holds neither the checks of the tenfold company, about 17,000 CPU-se
 3. What is the p99 while one machine is dead, paused, slow or cut off?
 4. Does the memory of a planner level off, and how much of it do forks share?
 5. Does the rate hold at ten times the capacity?
+
+## On separate machines
+
+docs/performance.md has the deployment and the answers, and [planner-template.md](planner-template.md) the trials. Seed 8101, 4,200 services, one run each, in seconds. `benchmarks.machine_usage` sampled each machine once a second.
+
+| Empty cache: one server, 11 machines with 88 workers | |
+|---|---|
+| **Time** | **391.** An earlier commit took 459 on 56 to 80 workers |
+| Limit by work: 11,600 CPU-seconds of checks ÷ 88 | 132 |
+| Limit of this design: the CPU time of the one planner | 264 |
+| Load; plan; dispatch and cache; evaluate; report; commit | 8; 178; 19; 53; 124; 6 |
+| Workers start; 50%, 90% and all of their machines have finished | 37; 293, 293, 293 |
+| Long tail; then the report and its commit | under 1; 98 |
+| Workers up to the 90%: computing; in the kernel, which includes sending; on disk; waiting for the planner | 45%; 1%; 0%; 54% |
+| The server: computing; in the kernel; on disk; idle. It sent 40 MB/s | 37%; 5%; 0%; 57% |
+
+| Pull requests on four servers: p50; p99 | 1.4 runs/s, 89 runs | 10 runs/s and a burst of 50, 569 runs |
+|---|---|---|
+| **Time** | **3.7; 53** | **29; 82** |
+| Limit: an edit of a comment, which changes no check | 0.5 | 0.5 |
+| Submission | 0.13; 0.51 | 0.21; 0.73 |
+| Queue; then the wait for a planner | 0.04; 0.18 and 0; 0.10 | 13; 46 and 7.2; 15 |
+| Load | 0.13; 2.1 | 0.15; 1.7 |
+| Plan | 1.7; 26 | 0.84; 35 |
+| Evaluation | 0.16; 4.0 | 0.32; 3.8 |
+| Checks | 0; 27 | 0; 7.1 |
+| Report; its commit | 0.44; 13 and 0.05; 0.22 | 0.51; 5.7 and 0.09; 0.48 |
+| Comparison and download | 0.19; 11 | 0.28; 11 |
+| Servers: computing; in the kernel; on disk; idle or stolen | 22% to 42%; 3% to 6%; 1% to 2%; the rest | 75% to 81%; 8% to 10%; 3%; the rest |
+| A machine of workers: computing | 5% | 10% |
+
+**Why the last were last.** More work: an edit of a topic, the first use of a busy topic's relations in a restored planner, or one check of a wide handler, for which the later entries of its merge queue wait too. At the full rate they also queued. No machine failed.
+
+**What stands in the way.** A run costs the planners 4.5 CPU-seconds, 3.2 of them in the plan, against 1.2 at a tenth of the size: a relation over a channel is derived again from all its subscribers.
+So 50 runs/s would need 225 cores of planners, or 38 such servers. Even then a tenth of the edits plan for over 7 s, so more machines cannot reach a p99 of 5 s. Either needs relations that are updated by their changes.
+
+A new server needs 21 s to restore the snapshot, 15 of them to unpickle 3.7 GB. Only a snapshot that is read by service would meet 5 s.
+
+Under faults, a client waits 8 s for a paused server, the store takes 13 s to replace a leader that is cut off, and a wide run loses all its planning with its server.
