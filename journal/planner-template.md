@@ -52,7 +52,7 @@ After that, at most 26 of 258 such checks, with 9% of their time, overlapped. Th
 ## A saturated server
 
 With 420 services, a saturated server that had planned the base itself ended 5.5 runs/s, but each that joined from the snapshot only 2.5 to 3.3, and up to 88 of its runs waited as wide ones. Under contention most
-edits plan for 2 s. Without room they lost that work, and at a niceness of 10 the others hardly ran. Forks for lints took about a quarter of the machine.
+edits plan for 2 s. Without room they lost that work, and at a niceness of 10 the others hardly ran. A quarter of the machine's time went to no sampled process, probably to the short-lived forks for lints.
 
 Now a run without room keeps its planner for five times as long, the niceness is 4, waiting wide runs stop further claims, and a server that is over half busy forks for no edit. Made together, these gave 3.9 to 5.1 runs/s
 on each of four servers from the snapshot, and the kernel's share fell from 22% to 7%. The price is that an edit of the busiest topic takes 45 to 60 s on a busy server.
