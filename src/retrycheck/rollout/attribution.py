@@ -84,6 +84,8 @@ class KnownIssues:
         # A duplicate after the retention of a key is much rarer than one after any retry.
         if _needs_expiry(known) and not _needs_expiry(issue):
             return False
+        if issue.family == "race" and not self._share_party(known, issue):
+            return False
         known_step, step = (
             item.segments[-1].violation.step for item in (known.finding, issue.finding)
         )
@@ -94,6 +96,17 @@ class KnownIssues:
             return True
         origin = lowered.merged.origins[step.index]
         return (origin.old_index if self._is_old else origin.new_index) in (None, known_step.index)
+
+    def _share_party(self, known: Issue, issue: Issue) -> bool:
+        """Other operations can have an unrelated race on the same table."""
+        known_names = {self._operations.get(name, name) for name in _iter_parties(known)}
+        return any(name.removesuffix(BASE_SUFFIX) in known_names for name in _iter_parties(issue))
+
+
+def _iter_parties(issue: Issue) -> Iterator[str]:
+    yield issue.operation
+    for segment in issue.finding.segments if issue.finding else ():
+        yield from (event.step.operation for event in segment.events if event.step)
 
 
 def _needs_expiry(issue: Issue) -> bool:
