@@ -57,3 +57,12 @@ def test_known_finding_hides_no_fault_behind_a_mapping():
     assert trials == [True, False]
     (blocker,) = obligation.blockers
     assert {each.target for each in blocker.findings} > {"mailer"}
+
+
+def test_operation_with_an_acceptance_gets_no_trial():
+    text = PATH.read_text().replace("set: {status: new}", "set: {status: cancelled}")
+    entry = "accept: {requirement: race_freedom, target: billing.on_event, reason: Harmless.}"
+    text = text.replace("- if: won", "- if: won or not won")
+    obligation, trials = check_text(text.replace("on_event:\n", f"on_event:\n        {entry}\n"))
+    assert obligation.findings
+    assert set(trials) == {False}
