@@ -40,8 +40,6 @@ class MeasuringExecutor:
         result, seconds = await asyncio.wrap_future(future)
         goal = task.slice.goal
         layer = result.method if result.verdict == "proven" else result.cause or result.verdict
-        if result.is_ended_trial:
-            layer = "ended_trial"
         self.measurements.append((seconds, layer, f"{goal.operation}/{goal.property}"))
         return result
 

@@ -28,7 +28,7 @@ had 50 to 65% of a formula's variables. In a cluster, creating the engine and su
 | Congruence lemmas, with splits of their premises, and anticipated after 20 conflicting models | the same | 34; 20 s. The lemmas alone: 28 |
 | The projection on writers ignores a `sequence` and ordering facts, so that symmetry applies | four lists, three of which had met a limit | 71.7; 12.1 s |
 | A task releases its terms | collection after a task | 80; 25 to 30 ms |
-| A wide goal with resolved keys stops at its first violation, if the original's findings have the same scope | 18 slow pairs | 17 have that scope. 16 of those have equal findings, and the other ends at a limit |
+| A wide goal with resolved keys stops at its first violation, if the original's findings have the same scope | 18 slow pairs | 17 have that scope. 16 of those have equal findings, and the other ends at a limit. **Removed again** (it is in 08e99823): with every operation forced wide, a review saw it drop findings in at least 7 of about 300 comparisons. The measured gains below include it |
 
 On 32 quiet cores, `python -m benchmarks.layers --scale 0.6 --jobs 32 --seconds 60` with the workers' threshold for garbage collection gave
 equal counts of verdicts. The seeds were new, each cell is one run, and `babee947` also has other changes of that day.

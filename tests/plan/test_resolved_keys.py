@@ -1,4 +1,4 @@
-"""The check with looked-up keys resolved searches further findings only for a fault of its own."""
+"""The check with looked-up keys resolved reports its own findings, also for a wide slice."""
 
 from unittest import mock
 
@@ -6,7 +6,7 @@ import pytest
 
 from retrycheck.slices import widths
 from tests.support.models import REPOSITORY_ROOT, load_text
-from tests.support.runs import InlineExecutor, get_obligations, run_model
+from tests.support.runs import get_obligations, run_model
 
 PATH = REPOSITORY_ROOT / "tests/bugs/scenarios/key_from_mapping/guard_reset_bug.yaml"
 NAME = "billing.on_event/idempotency"
@@ -19,50 +19,25 @@ def make_each_operation_wide():
 
 
 def check_text(text):
-    """Return the obligation, and whether each check of the resolved steps was a trial."""
-    executor = InlineExecutor()
-    report = run_model(load_text(text), select=(NAME,), executor=executor)
-    resolved = (task for task in executor.tasks if "entry_0" not in task.slice.tables)
-    return get_obligations(report)[NAME], [task.is_trial for task in resolved]
+    return get_obligations(run_model(load_text(text), select=(NAME,)))[NAME]
 
 
-def test_fault_behind_a_mapping_gets_a_whole_check():
-    obligation, trials = check_text(PATH.read_text())
-    assert (obligation.verdict, trials) == ("unknown", [True, False])
+def test_fault_behind_a_mapping_blocks_the_proof():
+    obligation = check_text(PATH.read_text())
+    assert obligation.verdict == "unknown"
     (blocker,) = obligation.blockers
     assert (blocker.verdict, blocker.cause) == ("disproven", None)
 
 
-def test_proof_needs_only_the_trial():
-    obligation, trials = check_text(
-        PATH.read_text().replace("set: {status: new}", "set: {status: cancelled}")
-    )
-    assert (obligation.verdict, trials) == ("proven", [True])
-
-
-def test_shared_fault_gets_no_whole_check():
+def test_repair_behind_a_mapping_is_proven():
     text = PATH.read_text().replace("set: {status: new}", "set: {status: cancelled}")
-    obligation, trials = check_text(text.replace("- if: won", "- if: won or not won"))
-    assert obligation.findings
-    assert trials == [True]
-    (blocker,) = obligation.blockers
-    assert (blocker.verdict, blocker.cause) == ("disproven", None)
+    assert check_text(text).verdict == "proven"
 
 
 def test_known_finding_hides_no_fault_behind_a_mapping():
     call = "        - {call: mailer}\n        - match: input.kind"
     text = PATH.read_text().replace("        - match: input.kind", call)
-    obligation, trials = check_text("externals: {mailer: {idempotency: none}}\n" + text)
+    obligation = check_text("externals: {mailer: {idempotency: none}}\n" + text)
     assert [each.target for each in obligation.findings] == ["mailer"]
-    assert trials == [True, False]
     (blocker,) = obligation.blockers
     assert {each.target for each in blocker.findings} > {"mailer"}
-
-
-def test_operation_with_an_acceptance_gets_no_trial():
-    text = PATH.read_text().replace("set: {status: new}", "set: {status: cancelled}")
-    entry = "accept: {requirement: race_freedom, target: billing.on_event, reason: Harmless.}"
-    text = text.replace("- if: won", "- if: won or not won")
-    obligation, trials = check_text(text.replace("on_event:\n", f"on_event:\n        {entry}\n"))
-    assert obligation.findings
-    assert set(trials) == {False}

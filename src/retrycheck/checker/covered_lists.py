@@ -21,8 +21,7 @@ from retrycheck.checker.version import get_checker_version
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.traces import Semantics
 from retrycheck.schema.values import compute_digest
-from retrycheck.semantics.bounds.guard_resets import list_guard_resets
-from retrycheck.semantics.bounds.input_lists import list_input_lists, list_narrow_bounds
+from retrycheck.semantics.bounds.input_lists import list_input_lists
 from retrycheck.semantics.bounds.value_domains import SliceDomains
 from retrycheck.semantics.execution.environment import resolve_environment
 from retrycheck.semantics.properties.checks import build_checks
@@ -108,7 +107,12 @@ def _compute_keys(slice_: Slice, semantics: Semantics, use_reductions: bool) -> 
         use_reductions,
         resolve_environment(slice_, semantics),
     )
-    checks = _digest_checks(slice_)
+    # The analysis of an operation's races follows from its steps and from the other members.
+    checks = [
+        (key, compute_digest((position, _sort_items(key), _sort_items(value))))
+        for position, member in enumerate(astuple(replace(build_checks(slice_), races={})))
+        for key, value in (member.items() if isinstance(member, dict) else [(None, member)])
+    ]
     always_present = {*slice_.continuations, *(each.name for each in slice_.peers if each.poll)}
     keys = []
     for inputs in list_input_lists(slice_):
@@ -117,25 +121,6 @@ def _compute_keys(slice_: Slice, semantics: Semantics, use_reductions: bool) -> 
         domain = domains.create_scenario_domain(inputs)
         keys.append(compute_digest((common, _remove_peers(slice_, absent), domain, list_checks)))
     return keys
-
-
-def compute_scope_digest(slice_: Slice) -> bytes:
-    """Identify the lists of inputs that the searches of `slice_` cover, and what they monitor."""
-    lists = [
-        list_input_lists(replace(slice_, bounds=bounds))
-        for bounds in (slice_.bounds, *list_narrow_bounds(slice_))
-    ]
-    resets = [(each.operations, each.is_omitted) for each in list_guard_resets(slice_)]
-    return compute_digest((lists, resets, sorted(digest for _, digest in _digest_checks(slice_))))
-
-
-def _digest_checks(slice_: Slice) -> list[tuple[object, bytes]]:
-    """The analysis of an operation's races follows from its steps and from the other members."""
-    return [
-        (key, compute_digest((position, _sort_items(key), _sort_items(value))))
-        for position, member in enumerate(astuple(replace(build_checks(slice_), races={})))
-        for key, value in (member.items() if isinstance(member, dict) else [(None, member)])
-    ]
 
 
 def _sort_items(value: object) -> object:

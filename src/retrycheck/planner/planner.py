@@ -33,7 +33,7 @@ from retrycheck.premises.contexts import (
     collect_hazards,
     find_changes,
 )
-from retrycheck.premises.groups import Group, Member, ResolvedMember
+from retrycheck.premises.groups import Group, Member
 from retrycheck.premises.premises import (
     Premise,
     collect_invariant_premises,
@@ -121,15 +121,11 @@ class ServicePlan:
             )
             goals = filter(None, (create_premise_goal(premise, each) for each in checked))
             adaptation = premise if is_slice_adapted(premise) else None
-            members = (self.get_member(goal, adaptation) for goal in goals)
             if premise.kind == "resolves_keys":
-                goals = filter(None, [create_resolved_goal(self.profile, self.context, premise)])
-                members = (
-                    ResolvedMember(self.get_member(goal), self.get_member(goal, premise))
-                    for goal in goals
-                )
+                goal = create_resolved_goal(self.profile, self.context, premise)
+                goals, adaptation = filter(None, [goal]), premise
             self._groups[premise] = group = Group(
-                members,
+                (self.get_member(goal, adaptation) for goal in goals),
                 filter(None, (self._static.find_blocker(premise, name) for name in names)),
                 (needed for name in names for needed in self._static.iter_premises(premise, name)),
                 [

@@ -24,15 +24,13 @@ class SearchLimits(Value, frozen=True):
 
     `leaf_count` counts the cubes into which the list is divided, searched or not. `state_count`
     counts the kernel's states. `solver_resource_count` is in the solver's resource units, for one
-    task. With `ends_search`, the first list that reaches a limit ends the search. With
-    `needs_one_violation`, a task of the solver looks for no further one.
+    task. With `ends_search`, the first list that reaches a limit ends the search.
     """
 
     leaf_count: int = 1_000_000
     state_count: int | None = None
     solver_resource_count: int = 600_000_000
     ends_search: bool = False
-    needs_one_violation: bool = False
 
     def describe_leaf_limit(self, size_hint: str) -> str:
         causes = f", which multiply mostly by {size_hint}" if size_hint else ""

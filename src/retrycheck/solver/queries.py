@@ -128,8 +128,6 @@ class Queries:
         witness = find_violation()
         if witness is None:
             return None
-        if self.problem.needs_one_violation:
-            return decode_trace(self.executions, *witness)
         budget = self.solver.budget
         self.solver.budget = Budget(_SIMPLIFICATION_UNITS, budget.should_stop)
         self.is_simplifying = True
