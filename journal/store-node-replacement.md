@@ -32,7 +32,9 @@ stops it there, and the leader then counted its confirmations after the replacem
 | A name for each address in `synchronous_standby_names` | Exact, but Patroni and the nodes of earlier releases use the three fixed names |
 | **The relay reads the leader's status when the stream starts** | Chosen. By then the WAL sender is in `pg_stat_replication`. The leader lists the address as departing before it ends the senders, so it either finds this one, or the relay sees that entry or the new history |
 
-It costs one request for each stream, and no stream starts while the leader's supervisor is silent. The standbys depose such a leader after 4 s anyway.
+It costs one request for each stream. Refusing every stream while the leader's supervisor is silent was a wrong guess: with the third node down too, nobody deposes that leader,
+and a test of the cold start got no commit. So the leader also records the departure in etcd, before it removes the member. A relay that gets no status reads that key, which
+every member that still answers has.
 
 ## Servers
 

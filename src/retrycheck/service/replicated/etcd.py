@@ -98,6 +98,13 @@ class EtcdClient:
     async def put_value(self, key: str, value: str) -> None:
         await self._post("kv/put", _build_entry(key, value))
 
+    async def record_departure(self, member: Member) -> None:
+        await self.put_value(_name_departure(member), "true")
+
+    async def has_departed(self, member: Member) -> bool:
+        """Tell whether a leader of this generation has begun to replace `member`."""
+        return bool((await self._post("kv/range", _select_key(_name_departure(member)))).get("kvs"))
+
     async def get_leader_revision(self, leader_name: str) -> str | None:
         """Return the revision that created the leader key, if `leader_name` holds it."""
         entries = (await self._post("kv/range", _select_key("leader"))).get("kvs", ())
@@ -182,6 +189,10 @@ class EtcdClient:
                 return dict(await response.json())
         except (aiohttp.ClientError, TimeoutError) as error:
             raise EtcdUnavailableError(f"{self._url}/{route}: {error!r}") from error
+
+
+def _name_departure(member: Member) -> str:
+    return f"departed/{member.get_address()}"
 
 
 def _select_key(key: str) -> dict[str, str]:

@@ -5,6 +5,7 @@ one lacks when it votes. So the old one is cut off before any node learns the ne
 
 A standby asks for the leader's status after its login, and streams only if it is listed and not
 departing there. So the leader either ends the old node's WAL sender, or that node sees its removal.
+If the leader's supervisor is silent, the standby reads the departure from etcd.
 """
 
 import contextlib
@@ -51,6 +52,7 @@ class NodeReplacer:
         with contextlib.suppress(EtcdUnavailableError), contextlib.ExitStack() as cleanup:
             self.departing_addresses.append(previous.get_address())
             cleanup.callback(self.departing_addresses.remove, previous.get_address())
+            await self._etcd.record_departure(previous)
             await self._etcd.remove_member(previous)
             if await self._monitor.end_wal_streams(previous.name):
                 settings.merge_history(history)

@@ -265,8 +265,15 @@ class WalRelay:
 
     async def _verify_listing(self, peer: Member) -> None:
         """PostgreSQL would count this node's stream as that of its successor."""
-        status = await self._statuses.fetch_status(peer)
-        if status is None or self._settings.member.get_address() in status.departing_addresses:
+        status, member = await self._statuses.fetch_status(peer), self._settings.member
+        if status is not None:
+            is_listed = member.get_address() not in status.departing_addresses
+        else:
+            try:
+                is_listed = not await self._etcd.has_departed(member)
+            except EtcdUnavailableError:
+                is_listed = False
+        if not is_listed:
             _LOGGER.info("not following %s, which is silent or does not list this node", peer.name)
             raise ConnectionAbortedError
 
