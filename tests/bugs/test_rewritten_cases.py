@@ -71,6 +71,8 @@ REQUIRED_TEXTS = {
     "forwarding_hops": "publish:",
     "once_per_step": "externals:",
 }
+# Behind a hop, a subscriber no longer continues its publisher, and gets the finding itself.
+MOVED_FAULTS = {("forwarding_hops", "no_shared_table_bug"): ["shop.ship/recoverability"]}
 
 
 def list_faulty_obligations(expected, verdicts):
@@ -117,7 +119,8 @@ def check_obligations(case, names):
 def test_rewritten_fault_is_not_proven(group, path):
     rewrites, verdicts = GROUPS[group]
     case = rewrite_case(path, rewrites.split())
-    assert "proven" not in check_obligations(case, list_faulty_obligations(case.expected, verdicts))
+    names = MOVED_FAULTS.get((group, path.stem)) or list_faulty_obligations(case.expected, verdicts)
+    assert "proven" not in check_obligations(case, names)
 
 
 @pytest.mark.parametrize(

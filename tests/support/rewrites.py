@@ -363,6 +363,7 @@ def use_distinct_fields(case):
     """Give each topic and request field names of its own."""
     prefixes = {name: f"m{index}_" for index, name in enumerate(_map_messages(case))}
     runtime = case.document.get("runtime", {})
+    _name_effect_fields(case)
     for name, message in _map_messages(case).items():
         message["fields"] = _prefix_names(message["fields"], prefixes[name])
         message["identity"] = _prefix_names(convert_to_list(message["identity"]), prefixes[name])
@@ -377,6 +378,15 @@ def use_distinct_fields(case):
         step["values"] = _prefix_names(
             step["values"], prefixes[step.get("publish") or step["call"]]
         )
+
+
+def _name_effect_fields(case):
+    """A call takes the names of `once_per` from the fields of its input, so spell those out."""
+    for step in case.list_steps():
+        external = (case.document.get("externals") or {}).get(step.get("call"), {})
+        names, values = convert_to_list(external.get("once_per", "step")), step.get("values", {})
+        if names != ["step"] and "counts" not in step and not set(names) <= set(values):
+            step["counts"] = {step["call"]: [values.get(n, f"input.{n}") for n in names]}
 
 
 def _is_send(step):
