@@ -162,18 +162,18 @@ another input carry such a key, and says unknown. By reading, the proof holds, a
 
 ## Before and after the second speed work
 
-Both runs had 10 to 22 processes at the lowest priority, beside other work, and timeouts of 180 to 240 s. They took 10.5 and 5 process-hours. A cell counts
+Both runs had 10 to 22 processes at the lowest priority, beside other work, and timeouts of 180 to 240 s. They took 10.5 and 6.4 process-hours. A cell counts
 the seeds of all tests of a group.
 
-| Tests | a08ba34c, from 31,000,000 and 31,001,000 | ddd63806, from 32,000,000, in its first 24 minutes |
+| Tests | a08ba34c, from 31,000,000 and 31,001,000 | ddd63806, from 32,000,000 |
 |---|---|---|
-| kernel | 415 | 347 |
-| solver: random models; rare cases | 526; 3,209 | 425; none |
-| rules; mutants | 4,100; 1,134 | 3,159; 856 |
-| composed search | 9,313 | 6,151 |
-| pipeline and unfiltered models | 1,191 | 4,060 |
+| kernel | 415 | 498 |
+| solver: random models; rare cases | 526; 3,209 | 610; none |
+| rules; mutants | 4,100; 1,134 | 3,649; 1,279 |
+| composed search | 9,313 | 7,986 |
+| pipeline and unfiltered models | 1,191 | 4,846 |
 | agreement of the layers; symbolic values | 2,245; 1,300 | none |
-| atomic starts; reduced slices; reductions | 3,508; 460; 33 | 2,738; 354; 53 |
+| atomic starts; reduced slices; reductions | 3,508; 460; 33 | 3,128; 354; 62 |
 
 So most modes still lack 2,000 seeds, which cost the kernel's mode alone about two core-hours. No failure was a wrong proof outside a listed assumption:
 
@@ -182,7 +182,8 @@ So most modes still lack 2,000 seeds, which cost the kernel's mode alone about t
 | `retention` 31000015 | The solver decoded the second of two pending calls wrongly, so its trace did not replay | fixed |
 | cuts 31000032, 31001143, 31001360 | In must, a subscriber outside the cut kept the whole model from a final state or an expiry | the test skips that comparison |
 | cuts 32000338 | Two services send one provider key from different sources, and one is refused for good. The cut assumes that they do not, and proofs list that | fails |
-| composed kernel 32000059 | More states than the interpreter, for a generated key with `retention` | a known issue |
+| composed kernel 32000059, 32000478 | More states than the interpreter, for a generated key with `retention`. The second was not examined | a known issue |
+| unfiltered 32000879 | An index out of bounds in the kernel, also at a08ba34c, which gives unknown | a known issue |
 | rules 31001645, 31001651; mutant 31001446 | A rule proves what the search leaves unknown: the order of serializable appends, or a generated key that is sent | fail; by reading, the first proof holds, and the others were not examined further |
 | unfiltered 31000007, 31000141 | A search reaches the test's limit | fail |
 | transitions 31002146 | The test did not expect a search that exceeds its budget | fixed in the test |

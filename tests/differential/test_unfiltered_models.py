@@ -149,3 +149,10 @@ def test_property_is_compared_on_each_omitted_feature(check_property, has_featur
 def test_removing_facts_keeps_an_unconfirmed_counterexample_unknown():
     check_property = properties.test_removing_facts_changes_a_verdict_only_to_unknown
     compare_within_limits(check_property, 14_000_773)
+
+
+@pytest.mark.xfail(strict=True, reason="The kernel uses an index out of bounds in run_leaf.")
+def test_kernel_has_no_fault_on_a_random_model_without_rules():
+    compare_within_limits(
+        properties.test_rules_change_a_verdict_only_from_unknown_to_proven, 32000879
+    )
