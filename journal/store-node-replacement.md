@@ -34,7 +34,7 @@ stops it there, and the leader then counted its confirmations after the replacem
 
 It costs one request for each stream. Refusing every stream while the leader's supervisor is silent was a wrong guess: with the third node down too, nobody deposes that leader,
 and a test of the cold start got no commit. So the leader also records the departure in etcd, before it removes the member. A relay that gets no status reads that key, which
-every member that still answers has.
+every member that still answers has. It waits 2 s for the status: after 15 s, the sender had already timed out.
 
 ## Servers
 

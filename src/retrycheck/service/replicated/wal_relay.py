@@ -133,7 +133,7 @@ class WalRelay:
     ) -> None:
         self._settings = settings
         self._etcd = etcd
-        self._statuses = StatusClient(session, settings, _CONNECT_TIMEOUT_SECONDS)
+        self._statuses = StatusClient(session, settings)
         # One entry for each open stream.
         self._senders: list[Member] = []
         self._locks: dict[Member, TableLocks] = {}
