@@ -18,8 +18,8 @@ production no longer had. `concurrency` and `resource_group` order only jobs tha
 | **Ancestry, then the order of earlier publications, then the commit time, on the server** | Chosen |
 
 The commit object names its parents even at depth 1, where `git log` shows none. With that, the time decides only about a commit that was never
-published and is at least two steps from the last one. The documented jobs fetch 50 and 20 commits, so they rarely need it. The stored time is capped at the
-time of the publication, or one wrong clock would block its component for good.
+published and is at least two steps from the last one. The documented jobs fetch 50 and 20 commits, so they rarely need it. A time far in the future
+[is ignored](bug-slow-clock-reordered-publications.md), or one wrong clock would block its component for good.
 
 The first plan kept the commit in the component's row. A removal deletes that row, so an old job would have brought the component back. The commit is therefore in
 `publications`, whose rows never change. The check reads them after the head, and the save requires that head's version, so no publication falls between the two.
@@ -33,4 +33,4 @@ The refusal is 422, since clients read 409 as missing content. `publish` exits 2
 
 ## What remains
 
-Two commits of one second, neither of which a shallow clone shows to be the other's ancestor, are taken in the order of their first publication.
+Two commits of one second, neither of which a shallow clone shows to be the other's ancestor, were taken in the order of their first publication. The second is now refused.

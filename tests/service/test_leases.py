@@ -10,7 +10,7 @@ import pytest
 from retrycheck.client.protocol import RunProgress
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.peers import MISSED_HEARTBEAT_LIMIT, PeerMonitor
-from retrycheck.service.storage import leases, reservations, runs, servers
+from retrycheck.service.storage import leases, runs, servers
 from retrycheck.service.storage.backup import restore_backup, write_backup
 from retrycheck.service.storage.reports import MissingChunksError
 from retrycheck.service.storage.servers import ServerActivity, ServerIdentity
@@ -122,9 +122,19 @@ def test_earlier_release_cannot_claim_a_run_whose_servers_have_stopped(store, le
         assert len(copy.claim_runs()) == 1
 
 
-def test_run_of_a_later_release_is_not_claimed(store, monkeypatch):
-    monkeypatch.setattr(reservations, "RELEASE_NUMBER", reservations.RELEASE_NUMBER + 1)
+def test_release_with_a_fixed_rank_cannot_claim_a_run_whose_servers_have_stopped(store, lease):
+    store.write(servers.unregister_server, FIRST.id)
+    # 771f902 and 0.2.0 leave a run to others by this condition.
+    condition = "reserving_release IS NULL OR reserving_release > 3"
+    assert store.query(f"SELECT checker_version FROM servers WHERE {condition}") == [(VERSION,)]
+
+
+def test_run_of_a_version_that_started_later_is_not_claimed(store):
+    later = SECOND._replace(checker_version="later")
+    for server in (FIRST, later, FIRST._replace(id="restarted")):
+        store.write(servers.register_server, server)
     store.admit_run(create_run(checker_version="later"))
+    store.write(servers.unregister_server, later.id)
     assert store.claim_runs() == []
     assert len(store.claim_runs(version="later")) == 1
 

@@ -70,6 +70,21 @@ def test_commit_from_the_future_blocks_no_later_commit(project):
     assert publish_commit(project, "b", int(time.time()) + 1) is None
 
 
+def test_clock_that_is_behind_keeps_the_order(project):
+    first, second, third = (int(time.time()) + 3600 + 60 * index for index in range(3))
+    assert publish_commit(project, "b", second) is None
+    assert [publish_commit(project, "a", first), publish_commit(project, "c", third)] == [
+        STALE,
+        None,
+    ]
+
+
+def test_commit_of_the_same_second_needs_the_last_one_as_an_ancestor(project):
+    assert [publish_commit(project, commit, 1) for commit in "ba"] == [None, STALE]
+    revision = {"commit": "c", "committed_at": 1, "ancestors": ["b"]}
+    assert project.publish("orders", TOPIC, revision=revision)["version"] == 2
+
+
 def test_retry_of_a_replaced_publication_gets_its_first_reply(project):
     headers = {"Idempotency-Key": project.name}
     assert publish_commit(project, "a", 1, headers=headers) is None

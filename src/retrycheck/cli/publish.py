@@ -33,7 +33,7 @@ sends to it, gets inputs from it or uses its declarations is a weakening.
 It exits with 2, and changes nothing, if a later commit of the component was published. The commit
 is that of `--label commit=SHA`, or else HEAD if git tracks the files and they are unchanged. A
 descendant of the last published commit is accepted. Otherwise a commit is refused if it is an
-ancestor of that one, was published before it, or has an earlier commit time. Ancestry reaches 100
+ancestor of that one, was published before it, or has no later commit time. Ancestry reaches 100
 first parents, or one beyond a shallow clone. A publication without a commit is always accepted.
 """
 

@@ -64,7 +64,10 @@ class Overview(Collector):
         end_time, run_id, head = time.monotonic() + WAIT_SECONDS, project.run, HeadSummary()
         if run_id is not None:
             found = await self._summarize_run(run_id, end_time)
-            if found is None or not _is_current(found):
+            status = (await self._gate.wait_for_run(run_id, end_time)).status
+            # An earlier release can have proven what this one does not.
+            is_outdated = status.checker_version != self._coordinator.identity.checker_version
+            if found is None or is_outdated or not _is_current(found):
                 run_id = await self._check_again(run_id)
                 found = await self._summarize_run(run_id, end_time)
             if found is None:
@@ -143,7 +146,8 @@ class Overview(Collector):
     async def _check_again(self, run_id: str) -> str:
         """Return today's run of the files of `run_id`, with the default options."""
         manifest = await self._coordinator.heads.read_manifest(run_id)
-        sender = Sender(SERVICE_SUBMITTER, compute_digest((run_id, get_current_date())).hex())
+        key = (run_id, get_current_date(), self._coordinator.identity.checker_version)
+        sender = Sender(SERVICE_SUBMITTER, compute_digest(key).hex())
         run = self._submissions.create_run(sender, RunRequest(), VerifiedFiles(manifest))
         return (await self._coordinator.submit_run(run._replace(predecessor_id=run_id))).status.id
 

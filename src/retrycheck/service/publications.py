@@ -11,7 +11,6 @@ also leaves the component pending.
 import asyncio
 import contextlib
 import hashlib
-import time
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from http import HTTPStatus
 from typing import NamedTuple, TypeVar
@@ -122,7 +121,7 @@ class PublicationService:
         files = self._manifests.build_files(
             files.list_files(get_component_prefix(component)), files
         )
-        origin = build_origin(body, time.time())
+        origin = build_origin(body)
         request = PublicationRequest(
             *sender, digest, project, component, files, has_project_scope, origin
         )

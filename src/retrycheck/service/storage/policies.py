@@ -76,12 +76,18 @@ def save_approval(
     run_id: str,
     change_ids: Sequence[str],
 ) -> None:
-    """A repeated approval of a run keeps its first time."""
+    """A repeated approval of a run keeps its first time, and appends the changes that are new."""
     keys = [(project, content_id, approver, run_id) for content_id in content_ids]
     transaction.execute_many(
         "INSERT INTO approvals (project, content_id, approver, run_id, approved_at, change_ids) "
         "VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
         [(*key, time.time(), " ".join(change_ids)) for key in keys],
+    )
+    transaction.execute_many(
+        "UPDATE approvals SET change_ids = change_ids || ? "
+        "WHERE project = ? AND content_id = ? AND approver = ? AND run_id = ? "
+        "AND replace(' ' || change_ids || ' ', ?, '') = ' ' || change_ids || ' '",
+        [(f" {change_id}", *key, f" {change_id} ") for key in keys for change_id in change_ids],
     )
     record_keys("approvals", keys)
 

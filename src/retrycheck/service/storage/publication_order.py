@@ -14,6 +14,8 @@ from retrycheck.service.errors import RequestError
 from retrycheck.service.storage.transactions import Transaction
 
 _ROWS = "FROM publications WHERE project = ? AND component = ?"
+# The store's clock can be behind by this much without an effect on the order.
+_SKEW_SECONDS = 86_400
 
 
 class Origin(NamedTuple):
@@ -30,12 +32,8 @@ class Origin(NamedTuple):
         return msgspec.json.encode(self.revision).decode() if self.revision else None
 
 
-def build_origin(publication: Publication, now: float) -> Origin:
-    """A commit from a clock that is ahead must not make all later commits look older."""
-    if revision := publication.revision:
-        commit_time = min(revision.committed_at, int(now))
-        revision = msgspec.structs.replace(revision, committed_at=commit_time)
-    return Origin(publication.labels.get(COMMIT_LABEL, ""), revision)
+def build_origin(publication: Publication) -> Origin:
+    return Origin(publication.labels.get(COMMIT_LABEL, ""), publication.revision)
 
 
 def sum_missing_versions(
@@ -88,6 +86,16 @@ def _find_later_commit(
         return f"is an ancestor of {latest.commit}"
     if own_version is not None:
         return f"was published as version {own_version}, and version {last_version} replaced it"
-    if latest and revision and not is_descendant and revision.committed_at < latest.committed_at:
+    if not latest or not revision or is_descendant:
+        return None
+    if revision.committed_at == latest.committed_at:
+        return (
+            f"has the commit time of {latest.commit}, which its clone does not have as an ancestor"
+        )
+    # A commit from a clock that is far ahead must not make all later commits look older.
+    is_in_future = (
+        revision.committed_at < transaction.get_time() + _SKEW_SECONDS < latest.committed_at
+    )
+    if revision.committed_at < latest.committed_at and not is_in_future:
         return f"was committed before {latest.commit}"
     return None

@@ -1,26 +1,50 @@
-"""Keeps servers of an earlier release from deciding the runs of this one.
+"""Keeps servers of an earlier release from deciding the runs of a later one.
 
-Those servers claim any run whose checker version has no row in `servers`. A *reservation* is a row
-of that table that stands for no process, and that the schema protects from deletion.
+A server claims a run of another checker version only if no row of `servers` reserves that version.
+A *reservation* is a row that stands for no process, and that the schema protects from deletion. Its
+`reserving_release` is the rank of its version. The store ranks the versions in the order in which
+their servers first start, so a release has no number that could be left unchanged.
 """
 
 from collections.abc import Iterable
 
 from retrycheck.service.storage.transactions import Transaction
 
-# Increment this in every release that changes a verdict.
-RELEASE_NUMBER = 3
+# The rank of a version that is known only from a run. Releases up to 0.2.0 have the fixed rank 3.
+_UNKNOWN_RANK = 4
+_INSERT_RESERVATION = (
+    "INSERT INTO servers (id, name, checker_version, heartbeat_count, reserving_release) "
+    "VALUES (?, '(reservation)', ?, 0, {rank}) ON CONFLICT (id) DO {action}"
+)
 
-# The checker versions whose runs a server of this release leaves to other servers.
+# The versions whose runs a server leaves to other servers. The parameter is its own version.
 RESERVED_VERSIONS = (
-    "SELECT checker_version FROM servers "
-    f"WHERE reserving_release IS NULL OR reserving_release > {RELEASE_NUMBER}"
+    "SELECT checker_version FROM servers WHERE reserving_release IS NULL OR reserving_release > "
+    f"(SELECT coalesce(max(reserving_release), {_UNKNOWN_RANK}) FROM servers "
+    "WHERE checker_version = ?)"
 )
 
 
+def rank_version(transaction: Transaction, checker_version: str) -> None:
+    """Reserve the version of a running server. Without a rank so far, it gets the highest."""
+    rank = (
+        f"(SELECT coalesce(max(reserving_release), {_UNKNOWN_RANK}) + 1 FROM servers "
+        f"WHERE reserving_release > {_UNKNOWN_RANK})"
+    )
+    action = (
+        "UPDATE SET reserving_release = excluded.reserving_release "
+        f"WHERE servers.reserving_release <= {_UNKNOWN_RANK}"
+    )
+    sql = "SELECT 1 FROM servers WHERE checker_version = ? AND reserving_release > ?"
+    # The upsert would lock the row in each heartbeat.
+    if not transaction.query(sql, checker_version, _UNKNOWN_RANK):
+        sql = _INSERT_RESERVATION.format(rank=rank, action=action)
+        transaction.query(sql, f"reservation/{checker_version}", checker_version)
+
+
 def reserve_versions(transaction: Transaction, checker_versions: Iterable[str]) -> None:
+    """Reserve the versions of runs, unless they have a reservation."""
     transaction.execute_many(
-        "INSERT INTO servers (id, name, checker_version, heartbeat_count, reserving_release) "
-        "VALUES (?, '(reservation)', ?, 0, ?) ON CONFLICT DO NOTHING",
-        [(f"reservation/{v}", v, RELEASE_NUMBER) for v in sorted(set(checker_versions))],
+        _INSERT_RESERVATION.format(rank=_UNKNOWN_RANK, action="NOTHING"),
+        [(f"reservation/{version}", version) for version in sorted(set(checker_versions))],
     )

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from retrycheck.client.protocol import RunProgress
 from retrycheck.service.storage.blobs import list_damaged_digests
 from retrycheck.service.storage.leases import IS_RUNNING, Fence, record_progress
-from retrycheck.service.storage.reservations import reserve_versions
+from retrycheck.service.storage.reservations import rank_version
 from retrycheck.service.storage.transactions import Transaction
 
 
@@ -85,7 +85,7 @@ def record_heartbeat(
         *server,
         *activity,
     )
-    reserve_versions(transaction, [server.checker_version])
+    rank_version(transaction, server.checker_version)
     record_progress(transaction, progress)
     transaction.execute_many(
         "DELETE FROM servers WHERE id = ? AND heartbeat_count = ?", suspects.items()

@@ -84,6 +84,8 @@ def get_rank(table: str, row: Columns) -> tuple[int, ...]:
             return row["finished_at"] is not None, row["is_cancelled"] == 1
         case "projects":
             return (row["version"] if isinstance(row["version"], int) else 0,)
+        case "approvals":
+            return (len(str(row["change_ids"])),)
     return ()
 
 
