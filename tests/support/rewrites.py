@@ -66,7 +66,7 @@ class Case:
 
     def list_blocks(self):
         """Return each list of steps, inner ones first."""
-        return [block for each in self.list_operations() for block in _iter_blocks(each)]
+        return [block for each in self.list_operations() for block in iter_blocks(each)]
 
     def list_steps(self):
         return [step for block in self.list_blocks() for step in block]
@@ -84,13 +84,13 @@ def read_case(path):
     return Case(parse_document(path.read_text()), read_expected_verdicts(path))
 
 
-def _iter_blocks(owner):
+def iter_blocks(owner):
     holders = [(owner, name) for name in _BLOCK_NAMES if name in owner]
     holders += [(owner["cases"], name) for name in owner.get("cases", ())]
     for holder, name in holders:
         holder[name] = convert_to_list(holder[name] or [])
         for step in holder[name]:
-            yield from _iter_blocks(step)
+            yield from iter_blocks(step)
         yield holder[name]
 
 
@@ -273,7 +273,7 @@ def move_steps_into_else(case):
 def return_early(case):
     """Turn an `if` at the end of an operation into an early `return`."""
     for operation in case.list_operations():
-        *_, block = _iter_blocks(operation)
+        *_, block = iter_blocks(operation)
         while block and ("transaction" in block[-1] or "if" in block[-1]):
             step = block[-1]
             if "transaction" in step:
@@ -405,7 +405,7 @@ def _prefix_keys(entries, prefix):
             entry["key"] = _prefix_names(convert_to_list(entry["key"]), prefix)
 
 
-def _add_flags(case, flags):
+def add_flags(case, flags):
     for message in _map_messages(case).values():
         message["fields"].update(dict.fromkeys(flags, "bool"))
     for step in filter(_is_send, case.list_steps()):
@@ -417,13 +417,13 @@ def _add_conjunctions(case):
 
     Return the lists of steps that can use them, which those of a poller cannot.
     """
-    _add_flags(case, ["is_enabled"])
+    add_flags(case, ["is_enabled"])
     chain = {f"all_{depth + 1}": f"all_{depth} and all_{depth}" for depth in range(7)}
     operations = [operation for operation in case.list_operations() if "poll" not in operation]
     for operation in operations:
         step = {"let": {"all_0": "input.is_enabled", **chain}}
         operation["steps"] = [step, *convert_to_list(operation["steps"])]
-    return [block for operation in operations for block in _iter_blocks(operation)]
+    return [block for operation in operations for block in iter_blocks(operation)]
 
 
 def mix_conditions(case):
@@ -454,7 +454,7 @@ def lengthen_bindings(case):
 
 def add_conditions(case):
     """Run each handler only if four new Boolean fields are true, as every send makes them."""
-    _add_flags(case, flags := [f"is_enabled_{index}" for index in range(4)])
+    add_flags(case, flags := [f"is_enabled_{index}" for index in range(4)])
     for operation in case.list_operations():
         for flag in () if "poll" in operation else flags:
             operation["steps"] = [{"if": f"input.{flag}", "then": operation["steps"]}]
@@ -507,7 +507,7 @@ def add_queries(case):
     for service in case.list_services():
         for number, (name, table) in enumerate(service.get("tables", {}).items()):
             key, columns = convert_to_list(table["key"]), table.get("columns") or {}
-            steps = [s for o in service["operations"].values() for b in _iter_blocks(o) for s in b]
+            steps = [s for o in service["operations"].values() for b in iter_blocks(o) for s in b]
             keys = json.dumps([s.get("key") for s in steps if name in s.values()])
             if columns.keys().isdisjoint(key) and '"int"' not in json.dumps(case.document) + keys:
                 service["operations"][f"query_{number}"] = {

@@ -49,8 +49,17 @@ _NO_FURTHER_FINDING = LocalResult("proven", "search", "It has no other condition
 
 def check_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     result = _check_within_bound(slice_, search)
-    is_open = not result.findings and (result.verdict == "proven" or result.cause == "low_bounds")
-    return (is_open and _find_further_violation(slice_, search)) or result
+    if not result.findings:
+        is_open = result.verdict == "proven" or result.cause == "low_bounds"
+        return (is_open and _find_further_violation(slice_, search)) or result
+    assert slice_.composition is not None
+    kinds = slice_.composition.accepted_kinds
+    if result.incomplete_cause in (None, "low_bounds") and has_open_kind(slice_, kinds):
+        further = _find_further_violation(close_kinds(slice_, kinds), search)
+        if further is not None:
+            findings = [*result.findings, *further.findings]
+            return add_findings(_FIRST_FINDING_ONLY, findings)
+    return result
 
 
 def _find_further_violation(slice_: Slice, search: LayeredSearch) -> LocalResult | None:

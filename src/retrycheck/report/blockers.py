@@ -41,6 +41,7 @@ def build_blockers(
 
 def build_blocker(blocker: Blocker, matcher: AcceptanceMatcher, is_accepted: bool) -> BlockerReport:
     keys = blocker.finding_keys
+    is_complete = bool(keys) and not blocker.check_digest
     accepted = [key for key in keys if matcher.find_entry(blocker.goal_id, key) or is_accepted]
     return BlockerReport(
         blocker.goal_id,
@@ -48,6 +49,6 @@ def build_blocker(blocker: Blocker, matcher: AcceptanceMatcher, is_accepted: boo
         abbreviate_digest(blocker.check_digest),
         tuple(key for key in keys if key not in accepted),
         tuple(accepted),
-        None if keys and blocker.cause in _CAUSES_OF_FINDINGS else blocker.cause,
+        None if is_complete and blocker.cause in _CAUSES_OF_FINDINGS else blocker.cause,
         named_digest=blocker.named_digest,
     )
