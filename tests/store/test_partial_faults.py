@@ -88,6 +88,20 @@ def test_deposed_primary_with_paused_processes_returns_as_a_standby(program):
         assert writer.find_lost_numbers() == set()
 
 
+def test_leader_whose_supervisor_alone_is_paused_is_replaced():
+    with ReplicatedStore() as store, Writer(store.url) as writer:
+        leader = store.wait_until_caught_up()
+        writer.wait_for_commits()
+        supervisor = store.find_process(leader, "patroni.yaml").parent()
+        supervisor.suspend()
+        wait_for_other_leader(store, leader)
+        writer.wait_for_commits()
+        supervisor.resume()
+        assert store.wait_until_caught_up() != leader
+        wait_until(lambda: "kvs" not in call_etcd(store, leader, "range", f"fences/node{leader}"))
+        assert writer.find_lost_numbers() == set()
+
+
 def call_etcd(store, index, operation, key):
     encoded_key = base64.b64encode(f"/service/retrycheck/{key}".encode()).decode()
     return asyncio.run(post_to_etcd(store, index, f"kv/{operation}", key=encoded_key))

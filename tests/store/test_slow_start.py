@@ -1,4 +1,4 @@
-from retrycheck.service.replicated.node import _FIRST_STALL_TIMEOUT_SECONDS
+from retrycheck.service.replicated.membership import FIRST_STALL_TIMEOUT_SECONDS
 from tests.support.replicated_store import INDEXES, ReplicatedStore
 
 # Patroni stays runnable without progress, as it does while it waits for a core.
@@ -6,7 +6,7 @@ DELAY_PATRONI = f"""
 import os, sys, time
 
 if "retrycheck.service.replicated.patroni_launcher" in sys.orig_argv:
-    end_time = time.monotonic() + {_FIRST_STALL_TIMEOUT_SECONDS + 5}
+    end_time = time.monotonic() + {FIRST_STALL_TIMEOUT_SECONDS + 5}
     while time.monotonic() < end_time:
         os.sched_yield()
 """

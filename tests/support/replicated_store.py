@@ -278,7 +278,7 @@ def flush_all_nodes(store, last_statement):
 
 
 def pause_wal_sender(store, leader, standby):
-    """Pause it while it waits, so that it holds no lock in shared memory."""
+    """Pause it while it waits, so that it holds no lock in shared memory, and return it."""
     source = f"FROM pg_stat_activity WHERE application_name = '{store.members[standby].name}'"
     sender = psutil.Process(
         wait_until(lambda: query_node(store, leader, f"SELECT max(pid) {source}"))
@@ -292,6 +292,7 @@ def pause_wal_sender(store, leader, standby):
         return query_node(store, leader, f"SELECT wait_event = 'WalSenderMain' {source}")
 
     wait_until(try_to_pause)
+    return sender
 
 
 def run_query(url, sql, *parameters):

@@ -10,7 +10,12 @@ from typing import Any, NamedTuple
 import aiohttp
 
 from retrycheck.service.replicated.directory import remove_directory
-from retrycheck.service.replicated.fences import FENCE_PREFIX, encode_key
+from retrycheck.service.replicated.fences import (
+    FENCE_PREFIX,
+    SUSPICION_TIMELINE,
+    decode_timeline,
+    encode_key,
+)
 from retrycheck.service.replicated.gate import Generation, Position
 from retrycheck.service.replicated.members import Member, Members, Port
 from retrycheck.service.replicated.programs import Programs
@@ -141,7 +146,7 @@ class EtcdClient:
 
     async def get_fence(self, member: Member) -> Fence | None:
         entries = (await self._post("kv/range", _select_fence(member))).get("kvs")
-        return Fence(_decode_timeline(entries[0]), entries[0]["mod_revision"]) if entries else None
+        return Fence(decode_timeline(entries[0]), entries[0]["mod_revision"]) if entries else None
 
     async def abandon_timeline(self, fence: Fence, fenced: Members, candidate: Member) -> bool:
         """Fence `candidate` in place of `fenced`, unless a node has the key or `fence` is gone."""
@@ -157,7 +162,7 @@ class EtcdClient:
     async def get_abandoned_timeline(self) -> int:
         """Return the highest one of this generation, or 0."""
         entries = (await self._post("kv/range", _select_key(_ABANDONED_KEY))).get("kvs")
-        return _decode_timeline(entries[0]) if entries else 0
+        return decode_timeline(entries[0]) if entries else 0
 
     async def delete_fence(self, member: Member, timeline: int) -> None:
         """Delete the fence of `member` if it is for a timeline before `timeline`."""
@@ -167,10 +172,16 @@ class EtcdClient:
             condition = fence | {"target": "VALUE", "result": "LESS"}
             await self._run_transaction([condition], {"request_delete_range": selection})
 
-    async def release_leader_key(self, leader_name: str) -> bool:
-        operation = {"request_delete_range": _select_key("leader")}
+    async def release_leader_key(self, leader_name: str, *operations: object) -> bool:
+        """Delete the key and run `operations`, if `leader_name` holds it."""
+        deletion = {"request_delete_range": _select_key("leader")}
         condition = _build_entry("leader", leader_name) | {"target": "VALUE"}
-        return await self._run_transaction([condition], operation)
+        return await self._run_transaction([condition], deletion, *operations)
+
+    async def depose_leader(self, leader: Member) -> bool:
+        """Release its key and fence it. A holder of the key has no other fence to overwrite."""
+        fence = _build_fence(leader, SUSPICION_TIMELINE)
+        return await self.release_leader_key(leader.name, {"request_put": fence})
 
     async def replace_member(self, member: Member, peers: Members) -> None:
         """Remove every member but `peers`, and add a new one at the address of `member`."""
@@ -221,10 +232,6 @@ def _select_key(key: str) -> dict[str, str]:
 
 def _select_fence(member: Member) -> dict[str, str]:
     return _select_key(FENCE_PREFIX + member.name)
-
-
-def _decode_timeline(entry: Mapping[str, str]) -> int:
-    return int(base64.b64decode(entry["value"]))
 
 
 def _build_fence(member: Member, timeline: int) -> dict[str, str]:

@@ -8,7 +8,7 @@ import subprocess
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
@@ -34,6 +34,10 @@ from retrycheck.service.replicated.processes import is_busy, is_stalled
 from retrycheck.service.replicated.replacement import NodeReplacer
 from retrycheck.service.replicated.settings import NodeSettings
 from retrycheck.service.replicated.wal_relay import WalRelay
+
+# It doubles with each clone until the node has caught up, so the replay of a large clone is not
+# taken for a stall forever.
+FIRST_STALL_TIMEOUT_SECONDS = 30.0
 
 _POLL_SECONDS = 0.2
 _VOTE_POLL_SECONDS = 0.05
@@ -62,8 +66,18 @@ class RestartNeededError(Exception):
     """The node must stop its programs and pass the gate again."""
 
 
+class EtcdMember(NamedTuple):
+    """The running etcd of a node."""
+
+    process: subprocess.Popen[bytes]
+    generation: gate.Generation
+
+
 class ReplicationStalledError(RestartNeededError):
-    """The node cannot follow the leader, and must clone it."""
+    """The node cannot follow the leader, and must clone it.
+
+    Its etcd keeps running, because a new member could not join while the third node is down.
+    """
 
 
 class SwitchoverError(RestartNeededError):
@@ -106,6 +120,7 @@ class Membership:
         stall_timeout_seconds: float,
     ) -> None:
         self.patroni: subprocess.Popen[bytes] | None = None
+        self.etcd_member: EtcdMember | None = None
         # It is set while two other nodes have every confirmed commit of this one.
         self.discardable_event = asyncio.Event()
         self._settings = settings
@@ -121,7 +136,7 @@ class Membership:
         self._earlier_crash_count: int | None = None
         self._assessment = LeaderAssessment()
         self._is_switching_over = False
-        self._stall_timeout_seconds = stall_timeout_seconds
+        self.stall_timeout_seconds = stall_timeout_seconds
         self._peers = StatusClient(session, settings)
         self._etcd = EtcdClient(session, settings.member)
         self._relay = WalRelay(settings, self._etcd, session)
@@ -152,16 +167,20 @@ class Membership:
         self._failed_connection_count = 0
         self._catch_up_target: Position | None = None
         self._previous_position: Position | None = None
+        # The leader's position when the stall of this node reached its timeout.
+        self._stall_target: Position | None = None
         self._leaderless_timer = _ConditionTimer()
         self._no_candidate_timer = _ConditionTimer()
         self._suspicion_timer = _ConditionTimer()
         self._stall_timer = _ConditionTimer()
+        self._no_voter_timer = _ConditionTimer()
         self._start_timer = _ConditionTimer()
         self._version_timer = _ConditionTimer()
 
-    async def run(self) -> None:
-        """Serve until `RestartNeededError`."""
-        etcd_process = await self._enter_generation()
+    async def run(self, etcd_member: EtcdMember | None) -> None:
+        """Serve until `RestartNeededError`, in the generation of `etcd_member` if there is one."""
+        self.etcd_member = etcd_member or await self._enter_generation()
+        etcd_process, self._status.generation = self.etcd_member
         verification = asyncio.create_task(self._verify_data_forever())
         alignment = asyncio.create_task(self._align_etcd_forever())
         try:
@@ -398,12 +417,13 @@ class Membership:
             ):
                 _LOGGER.warning("abandoned the promotion of %s", candidate.name)
 
-    async def _delete_fence(self, own: NodeStatus) -> None:
-        if own.database is not None and self._has_etcd_quorum:
+    async def _delete_fence(self, own: NodeStatus, peers: list[NodeStatus]) -> None:
+        is_suspected = all(peer.suspected_leader == self._settings.member.name for peer in peers)
+        if own.database is not None and self._has_etcd_quorum and not is_suspected:
             with contextlib.suppress(EtcdUnavailableError):
                 await self._etcd.delete_fence(self._settings.member, own.database.position.timeline)
 
-    async def _enter_generation(self) -> subprocess.Popen[bytes]:
+    async def _enter_generation(self) -> EtcdMember:
         status = self._status
         has_data = self._settings.directory.has_data()
         is_unusable = has_data and (status.disk is None or status.is_damaged)
@@ -441,12 +461,12 @@ class Membership:
 
     async def _start_etcd(
         self, generation: gate.Generation, peers: list[NodeStatus], is_joining: bool
-    ) -> subprocess.Popen[bytes]:
+    ) -> EtcdMember:
         """A promotion needs two members of etcd, so its epoch is on two disks by then."""
         epoch = gate.compute_epoch(generation, self._status, peers)
         self._status.generation, self._status.epoch = generation, epoch
         await asyncio.to_thread(self._settings.directory.write_epoch, epoch)
-        return start_etcd(self._settings, generation, is_joining)
+        return EtcdMember(start_etcd(self._settings, generation, is_joining), generation)
 
     async def _try_to_join(self, peers: list[NodeStatus]) -> gate.Generation | None:
         member = self._settings.member
@@ -498,7 +518,7 @@ class Membership:
         self._detect_failed_bootstrap(own)
         self._collect_repair_requests(own, peers)
         self._record_positions(own, leader, peers)
-        await self._delete_fence(own)
+        await self._delete_fence(own, peers)
         if self._has_etcd_quorum and leader_name is None:
             await self._abandon_promotion(own, peers)
         await self._confirm_timeline(own, peers)
@@ -572,6 +592,7 @@ class Membership:
         if target is not None and own.database is not None and own.database.position >= target:
             allow_leadership(self._settings, self.patroni)
             self._catch_up_target, self._status.is_caught_up = None, True
+            self.stall_timeout_seconds = FIRST_STALL_TIMEOUT_SECONDS
             _LOGGER.info("this node has caught up, and may vote")
 
     def _record_positions(
@@ -629,13 +650,20 @@ class Membership:
             and (position is None or position < leader.database.position)
             and self._settings.directory.has_data()
             and self.discardable_event.is_set()
-            # A copy that counts is given up only while the other standby keeps up.
-            and (not own.is_caught_up or all(_is_ahead(peer, position) for peer in peers))
         )
         is_excused = is_stalled and own.disk is not None and self._is_slow_start()
         seconds = self._stall_timer.measure_seconds(is_stalled, is_excused)
-        if seconds > self._stall_timeout_seconds and leader:
-            await self._request_clone(leader, f"replication has stalled at {position}")
+        voter = next((p for p in peers if p is not leader and gate.can_vote(p, own)), None)
+        has_no_voter = self._no_voter_timer.measure_seconds(voter is None) > _ABSENT_MEMBER_SECONDS
+        if seconds <= self.stall_timeout_seconds or leader is None or leader.database is None:
+            self._stall_target = None
+            return
+        self._stall_target = self._stall_target or leader.database.position
+        # If both voters are stalled, they replace the leader, and a clone would end that election.
+        # Any other standby may itself wait for this node to catch up, so this one must not wait.
+        if not own.is_caught_up or has_no_voter or _has_reached(voter, self._stall_target):
+            reason = f"replication has stalled at {position} for {self.stall_timeout_seconds:.0f} s"
+            await self._request_clone(leader, reason)
 
     def _is_slow_start(self) -> bool:
         """On a busy machine, Patroni can need longer for its start than a stall may last."""
@@ -703,9 +731,9 @@ class Membership:
     async def _suspect_leader(
         self, name: str | None, problem: str | None, is_silent: bool, peers: list[NodeStatus]
     ) -> None:
-        """Delete the key of a silent leader before it expires. The vote makes that always safe.
+        """Depose a silent leader before its key expires. The vote makes that always safe.
 
-        An unfit leader would take the key again, so it restarts when both standbys suspect it.
+        An unfit leader still replies, and restarts when both standbys suspect it.
         """
         has_problem = name is not None and problem is not None and self._status.is_caught_up
         is_suspected = self._suspicion_timer.measure_seconds(has_problem) >= _SUSPICION_SECONDS
@@ -722,8 +750,9 @@ class Membership:
             gate.can_vote(peer, self._status) for peer in agreeing_peers
         )
         if suspect and is_silent and agreeing_peers:
+            member = next(member for member in self._settings.members if member.name == suspect)
             with contextlib.suppress(EtcdUnavailableError):
-                if await self._etcd.release_leader_key(suspect):
+                if await self._etcd.depose_leader(member):
                     _LOGGER.warning("deposed %s, which both standbys suspect", suspect)
 
     def _detect_deadlock(self, can_compare_disks: bool, peers: list[NodeStatus]) -> None:
@@ -744,5 +773,5 @@ async def _retry_request(send_request: Callable[[], Awaitable[_Result]]) -> _Res
         await asyncio.sleep(_VOTE_POLL_SECONDS)
 
 
-def _is_ahead(status: NodeStatus, position: Position | None) -> bool:
-    return status.database is not None and (position is None or status.database.position > position)
+def _has_reached(status: NodeStatus | None, position: Position) -> bool:
+    return bool(status and status.database and status.database.position >= position)

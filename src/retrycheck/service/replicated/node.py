@@ -19,6 +19,7 @@ from retrycheck.service.errors import ConfigurationError
 from retrycheck.service.replicated.database import DatabaseMonitor
 from retrycheck.service.replicated.disk import (
     DiskProbe,
+    Inspection,
     has_free_space,
     inspect_disk,
     kill_abandoned_postgres,
@@ -27,6 +28,8 @@ from retrycheck.service.replicated.disk import (
 from retrycheck.service.replicated.identity import create_tls_context, issue_identity
 from retrycheck.service.replicated.members import Member, Port
 from retrycheck.service.replicated.membership import (
+    FIRST_STALL_TIMEOUT_SECONDS,
+    EtcdMember,
     Membership,
     ReplicationStalledError,
     RestartNeededError,
@@ -48,8 +51,6 @@ from retrycheck.service.replicated.promotion_hook import PROMOTION_ROUTE, REWIND
 from retrycheck.service.replicated.settings import NodeSettings
 from retrycheck.service.signals import cancel_on_stop_signal
 
-# It doubles with each clone, so the replay of a large clone is not taken for a stall forever.
-_FIRST_STALL_TIMEOUT_SECONDS = 30.0
 # After this many consecutive failures, the data counts as damaged.
 _MAX_FAILED_START_COUNT = 2
 _SHUTDOWN_TIMEOUT_SECONDS = 8.0
@@ -100,7 +101,9 @@ class _Supervisor:
         self._monitor = DatabaseMonitor(settings.local_member, settings.directory, is_local=True)
         self._probe = DiskProbe(settings.directory)
         self._membership: Membership | None = None
-        self._stall_timeout_seconds = _FIRST_STALL_TIMEOUT_SECONDS
+        # It is set from a stall until the start of the clone.
+        self._etcd_member: EtcdMember | None = None
+        self._stall_timeout_seconds = FIRST_STALL_TIMEOUT_SECONDS
         self._failed_start_count = 0
 
     async def run(self) -> None:
@@ -124,7 +127,8 @@ class _Supervisor:
 
     async def _run_membership(self) -> None:
         settings = self._settings
-        inspection = await inspect_disk(settings)
+        etcd_member, self._etcd_member = self._etcd_member, None
+        inspection = Inspection() if etcd_member else await inspect_disk(settings)
         is_marked = settings.directory.damage_marker.exists()
         if is_marked or self._failed_start_count >= _MAX_FAILED_START_COUNT:
             inspection = inspection._replace(is_intact=False)
@@ -140,7 +144,7 @@ class _Supervisor:
         )
         try:
             with contextlib.closing(log):
-                await self._membership.run()
+                await self._membership.run(etcd_member)
         except RestartNeededError as error:
             _LOGGER.warning("restarting: %s", error)
             has_failed = isinstance(error, StartFailedError) and settings.directory.has_data()
@@ -148,8 +152,11 @@ class _Supervisor:
             self._failed_start_count = self._failed_start_count + 1 if has_failed else 0
             if isinstance(error, SwitchoverError):
                 await self._shut_down_patroni()
+            self._stall_timeout_seconds = self._membership.stall_timeout_seconds
+            if isinstance(error, ReplicationStalledError):
+                self._etcd_member = self._membership.etcd_member
             self._membership = None
-            kill_descendants()
+            kill_descendants(self._etcd_member.process.pid if self._etcd_member else None)
             if isinstance(error, ReplicationStalledError):
                 settings.directory.discard_data()
                 self._stall_timeout_seconds *= 2

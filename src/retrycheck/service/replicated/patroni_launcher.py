@@ -8,7 +8,7 @@ import json
 import os
 from typing import Any
 
-from retrycheck.service.replicated.fences import install_fence_check
+from retrycheck.service.replicated.fences import install_election_filter, install_fence_check
 
 # A JSON object with the libpq parameters `host` and `port` for the name of each other node.
 UPSTREAMS_VARIABLE = "RETRYCHECK_UPSTREAMS"
@@ -28,6 +28,7 @@ def run_patroni() -> None:
 
     handler_class.primary_conninfo_params = build_relay_parameters
     install_fence_check()
+    install_election_filter()
     _shorten_wait_for_old_leader()
     importlib.import_module("patroni.__main__").main()
 

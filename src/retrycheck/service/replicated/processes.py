@@ -70,8 +70,9 @@ def _read_statuses(pid: int) -> set[str]:
     return set()
 
 
-def kill_descendants() -> None:
-    while descendants := psutil.Process().children(recursive=True):
+def kill_descendants(excluded_pid: int | None = None) -> None:
+    root = psutil.Process()
+    while descendants := [p for p in root.children(recursive=True) if p.pid != excluded_pid]:
         kill_processes(descendants)
         reap_children()
 
