@@ -5,7 +5,11 @@ compare layers and engines. `integration` tests start servers, databases, browse
 """
 
 import itertools
+import os
 from fnmatch import fnmatchcase
+
+# The nodes of replicated stores keep their production timeouts, so few stores run at once.
+MAX_STORE_COUNT = max(2, len(os.sched_getaffinity(0)) // 6)
 
 _TIERS_BY_GLOB = {
     "bugs/test_bug_cases.py::*[[]no_answer/*": "exhaustive",
@@ -69,15 +73,23 @@ def get_tier(test_id, fixture_names):
 
 
 def spread_long_tests(items, process_count):
-    """Return `items` with the long tests first in the share with which each process starts."""
-    long_items, other_items = [], []
+    """Return `items` with the long tests first in the share with which each process starts.
+
+    The tests of the replicated store begin the shares of as many processes as stores may run.
+    """
+    store_items, long_items, other_items = [], [], []
     for item in items:
         name = item.nodeid.removeprefix("tests/")
         is_long = any(fnmatchcase(name, glob) for glob in _LONG_TEST_GLOBS)
-        (long_items if is_long else other_items).append(item)
+        is_store = name.startswith("store/")
+        (store_items if is_store else long_items if is_long else other_items).append(item)
+    store_count = min(MAX_STORE_COUNT, process_count)
+    shares = [store_items[index::store_count] for index in range(store_count)]
+    shares += [[] for _ in range(process_count - store_count)]
+    for share, item in zip(itertools.cycle(shares[store_count:] or shares), long_items):
+        share.append(item)
     ordered, others = [], iter(other_items)
-    for index in range(process_count):
-        share = long_items[index::process_count]
+    for index, share in enumerate(shares):
         share_length = (len(items) - len(ordered)) // (process_count - index)
         ordered += [*share, *itertools.islice(others, max(share_length - len(share), 0))]
     return [*ordered, *others]

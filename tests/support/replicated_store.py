@@ -12,6 +12,7 @@ import itertools
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import threading
@@ -36,9 +37,22 @@ from retrycheck.service.replicated.peers import connect_to_nodes, create_session
 from retrycheck.service.storage.transactions import Mode, StoreError
 from retrycheck.service.storage.urls import open_database
 from tests.support.cluster import COMMAND, kill_process_tree, run_command, wait_until
+from tests.tiers import MAX_STORE_COUNT
 
 INDEXES = (0, 1, 2)
 _STATUS_POLL_SECONDS = 0.2
+
+
+def acquire_store_slot():
+    """Return a socket whose abstract name is one of the test run's `MAX_STORE_COUNT` locks."""
+    run_id = os.environ.get("PYTEST_XDIST_TESTRUNUID", os.getpid())
+    lock = socket.socket(socket.AF_UNIX)
+    while True:
+        for index in range(MAX_STORE_COUNT):
+            with contextlib.suppress(OSError):
+                lock.bind(f"\0retrycheck-store-{run_id}-{index}")
+                return lock
+        time.sleep(_STATUS_POLL_SECONDS)
 
 
 def signal_process_tree(pid, signal_number):
@@ -80,6 +94,7 @@ class ReplicatedStore:
 
     def __enter__(self):
         with contextlib.ExitStack() as resources:
+            resources.enter_context(acquire_store_slot())
             # PostgreSQL's account cannot enter pytest's private temporary directory.
             self.path = Path(resources.enter_context(tempfile.TemporaryDirectory()))
             self.path.chmod(0o755)
@@ -207,7 +222,7 @@ class ReplicatedStore:
         if exception_type is not None:
             print(f"exit codes: {exit_codes}")
             for path in sorted(self.path.glob("*.log")):
-                print(f"--- {path.name}\n{path.read_text(errors='replace')[-20_000:]}")
+                print(f"--- {path.name}\n{path.read_text(errors='replace')}")
 
 
 def wait_for_other_leader(store, leader):
