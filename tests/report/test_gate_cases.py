@@ -176,3 +176,13 @@ def test_invalid_base_hides_no_stronger_declaration(tmp_path):
     (tmp_path / "edit.yaml").write_text(text)
     result = run_command("check", "edit.yaml", "--base=base.yaml", "--jobs=1", cwd=tmp_path)
     assert result.returncode == 3
+
+
+@pytest.mark.parametrize(
+    "name", ["accept_hides_rollout_double_charge", "pool_merge_passes_rollout"]
+)
+def test_literal_or_pool_that_differs_from_a_base_report_is_a_weakening(tmp_path, name):
+    directory, path = BUG_DIRECTORY / "gate" / name, tmp_path / "base.json"
+    run_command("check", "base.yaml", "--jobs=1", "--output", path, cwd=directory)
+    result = run_command("check", "edit.yaml", "--base", path, "--jobs=1", cwd=directory)
+    assert (result.returncode, "needs the files of the base" in result.stdout) == (3, True)

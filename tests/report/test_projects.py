@@ -31,7 +31,7 @@ runtime: {operations: {mail.notify: {delivery: at_least_once}}}
 """,
     "dispatch": TOPIC
     + """
-externals: {carrier: {idempotency: by_key, once_per: step}}
+externals: {carrier: {idempotency: by_key, once_per: shipment_id}}
 services:
   dispatch:
     operations:

@@ -121,9 +121,12 @@ def test_second_check_takes_every_result_from_the_cache():
     assert (deployment.check_rollout(), deployment.executor.tasks) == (rollout, [])
 
 
-def test_edit_that_fails_alone_gets_no_search():
+def test_edit_that_fails_alone_is_searched_too():
     deployment = Deployment("key_gets_prefix", ("[charge, input.order_id]", "fresh()"))
-    assert (deployment.check_rollout(), deployment.executor.tasks) == (None, [])
+    assert [item.id for item in deployment.check_rollout().obligations] == [
+        "billing.charge/rollout"
+    ]
+    assert deployment.executor.tasks
 
 
 @pytest.mark.parametrize(

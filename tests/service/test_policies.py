@@ -276,7 +276,7 @@ def test_slow_check_holds_only_its_own_publication(sqlite_deployment, tmp_path):
     prelude = HOLD_SLOW_CHECKS.format(gate_path=str(gate_path))
     company = Company(Service(sqlite_deployment, tmp_path, prelude))
     text = MODELS["mail"] + "  slow:\n" + MAIL.partition("  mail:\n")[2].replace("mailer", "sms")
-    text += "---\nexternals: {sms: {idempotency: by_key, once_per: step}}\n---\n"
+    text += "---\nexternals: {sms: {idempotency: by_key, once_per: order_id}}\n---\n"
     text += RUNTIME.format("slow.send")
     project, headers = company.connect("mail"), {"Idempotency-Key": "slow"}
     reply = project.publish("mail", text, headers, deadline_seconds=3600)
@@ -357,7 +357,8 @@ def test_policy_covers_the_first_publication(service):
     company.set_policy(POLICY)
     topic = ORDERS.partition("services")[0] + "---\n"
     assert "the tier money requires" in company.publish("billing", topic + OPTED_OUT)["error"]
-    assert "error" not in company.publish("billing", topic + MODELS["billing"])
+    declared = MODELS["billing"].replace("once_per: step", "once_per: order_id")
+    assert "error" not in company.publish("billing", topic + declared)
 
 
 def test_project_without_a_policy_takes_any_valid_publication(company):

@@ -10,7 +10,7 @@ from retrycheck.report.build import RenderedReport
 from retrycheck.report.chunks import create_chunk
 from retrycheck.report.excerpts import open_obligations
 from retrycheck.report.header import START_OF_ROLLOUT
-from retrycheck.report.reading import LazyReport, get_operation_name
+from retrycheck.report.reading import LazyReport
 from retrycheck.rollout.checks import RolloutCheck, is_final, is_proven
 from retrycheck.rollout.obligations import mark_incomplete
 from retrycheck.schema.options import RunOptions
@@ -35,13 +35,6 @@ async def check_rollout(
 
     if base_report is not None and not base_report.is_complete:
         base_report = None
-    (new,) = open_obligations([report])
-    if disproven_ids := check.list_disproven_ids(new):
-        base_report = base_report or await run_model(base)
-        (old,) = open_obligations([base_report])
-        if any(_is_proven_in(old, obligation_id) for obligation_id in disproven_ids):
-            # The gate fails for the edit alone, and its answer does not wait for further findings.
-            return check.build_rollout()
     reports = [await run_model(check.mixed), report]
     if is_proven(rollout := check.build_rollout(tuple(open_obligations(reports)))):
         return rollout
@@ -58,11 +51,6 @@ def _find_transient_cause(reports: Sequence[LazyReport]) -> UnknownCause:
     obligations = (item for report in reports for item in report.unproven_obligations.values())
     causes = (cause for item in obligations for cause in (item.check_cause, item.cause))
     return next((cause for cause in causes if cause and cause in TRANSIENT_CAUSES), "fault")
-
-
-def _is_proven_in(report: LazyReport, obligation_id: str) -> bool:
-    obligation = report.find_obligations(get_operation_name(obligation_id)).get(obligation_id)
-    return obligation is not None and obligation.verdict == "proven"
 
 
 def add_rollout(report: RenderedReport, rollout: Rollout | None) -> RenderedReport:

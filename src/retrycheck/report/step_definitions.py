@@ -121,6 +121,8 @@ class DefinitionFinder:
         for other in self._flow.list_dependencies(step):
             if not isinstance(other, If):
                 yield from self._parts[other.index]
+                for handler in self._relations.iter_handler_digests(other):
+                    yield join_digests([self._parts[other.index][0], handler])
                 for each in self._protections.collect_protections(other):
                     protection = each.named or NamedDigest(each.digest)
                     yield join_digests([self._parts[other.index][0], protection])

@@ -65,6 +65,10 @@ ADVICE = {
         "deployment has ended. Or stop the old release, and empty its outbox, before the new one "
         "starts."
     ),
+    "unread_dead_letters": (
+        "Keep the subscriber of the old topic beside that of the new one. Remove it in a later "
+        "pull request, once that topic is empty."
+    ),
     "changed_type": (
         "Add a field or a column of the new type, write both, and switch the readers in a later "
         "pull request."

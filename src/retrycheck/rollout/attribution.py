@@ -153,7 +153,7 @@ class Attributor:
         """Tell whether the gate judges `issue` without a deployment, or it is no fault."""
         if issue.key is None:
             return self._old.has_cause(issue) or self._new.has_cause(issue)
-        return issue.is_accepted or bool(self._new.find_finding(issue)) or self._is_unowed(issue)
+        return bool(self._new.find_finding(issue)) or self._is_unowed(issue)
 
     def find_earlier_form(self, issue: Issue) -> Issue | None:
         """Return the finding of the base of which `issue` is another form."""

@@ -24,8 +24,11 @@ from retrycheck.rollout.releases import pair_releases
 from retrycheck.rollout.switched_sources import iter_switched_sources
 from retrycheck.rollout.traces import TraceWriter
 from retrycheck.rollout.undeclared_calls import FurtherCall, iter_further_calls
+from retrycheck.rollout.unread_dead_letters import iter_unread_dead_letters
+from retrycheck.rollout.unused_queries import iter_unused_queries
+from retrycheck.rollout.work.comparison import iter_work_losses
 from retrycheck.schema.options import RunOptions, is_selected
-from retrycheck.schema.report import ROLLOUT_SUFFIX, FurtherCalls, Rollout
+from retrycheck.schema.report import ROLLOUT_SUFFIX, FurtherCalls, ModelWeakening, Rollout
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 
 
@@ -45,18 +48,15 @@ class RolloutCheck:
             *iter_missed_rows(releases),
             *iter_switched_sources(releases),
             *iter_misread_values(releases, interfaces),
+            *iter_unread_dead_letters(base, edit, releases),
         )
         self._hazards = [hazard for hazard in hazards if self._is_selected(hazard.operation)]
         self._further_calls = tuple(self._iter_further_calls())
+        self._weakenings = tuple(dict.fromkeys(self._iter_weakenings()))
         self.mixed: LoadedModel | None = None
         if self._lowered:
             assembler = ModelAssembler(base, edit, releases, interfaces, self._lowered)
             self.mixed = assembler.build_model()
-
-    def list_disproven_ids(self, report: LazyReport) -> list[str]:
-        """Return the obligations of the operations that need a search which `report` disproves."""
-        obligations = (o for name in self._lowered for o in report.find_obligations(name).values())
-        return [item.id for item in obligations if item.effective_verdict == "disproven"]
 
     def build_rollout(self, reports: tuple[LazyReport, ...] = ()) -> Rollout | None:
         """Return `None` if the steps alone show that the edit is safe.
@@ -79,10 +79,21 @@ class RolloutCheck:
             obligations.append(obligation)
             if texts := list_advice(failures[name], obligation, self._edit):
                 advice[obligation.id] = tuple(texts)
-        if not (obligations or self._further_calls):
+        if not (obligations or self._further_calls or self._weakenings):
             return None
         base_hash = self._base.model.content_hash
-        return Rollout(base_hash, tuple(obligations), advice, tuple(notes), self._further_calls)
+        weakenings = self._further_calls, self._weakenings
+        return Rollout(base_hash, tuple(obligations), advice, tuple(notes), *weakenings)
+
+    def _iter_weakenings(self) -> Iterator[ModelWeakening]:
+        for name, reason, index, repair_targets in iter_work_losses(self._releases):
+            loaded = self._edit if find_operation(self._edit.model, name) else self._base
+            locations = loaded.locations[name]
+            location = locations.operation if index is None else locations.steps[index]
+            yield ModelWeakening(name, reason, location, repair_targets)
+        for key in (f"external {name}" for name in iter_unused_queries(self._releases)):
+            reason = "it is new and `read_only`, which is trusted, but no step uses its answer"
+            yield ModelWeakening(key, reason, self._edit.declaration_locations[key])
 
     def _iter_further_calls(self) -> Iterator[FurtherCalls]:
         calls = defaultdict[str, list[FurtherCall]](list)

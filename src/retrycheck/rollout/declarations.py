@@ -81,7 +81,10 @@ def collect_conflicts(old: Mapping[str, FieldType], new: Mapping[str, FieldType]
 
 
 def merge_messages(old: Message, new: Message, nullable_names: Collection[str]) -> Message:
-    """The result has the identity of `new`, and the lengths of its lists."""
+    """The result has the identity of `new`, and the lengths of its lists.
+
+    The steps of `old` must not read an element beyond those lengths.
+    """
     kept = {n: t for n, t in old.fields.items() if _get_list_name(n) not in new.lists}
     fields = merge_fields(kept, new.fields, {n for n in nullable_names if n.isidentifier()})
     lists = dict(sorted((old.lists | new.lists).items()))

@@ -42,7 +42,7 @@ def needs_search(merged: MergedSteps, old_service: Service, new_service: Service
     common = (step for step in iter_steps(merged.steps) if None not in origins[step.index])
     used = set[str]().union(*(_collect_own_uses(step) for step in common))
     call_counts = Counter(s.target for s in iter_steps(merged.steps) if isinstance(s, Call))
-    observed = {*_iter_observed_targets(old_service), *_iter_observed_targets(new_service)}
+    observed = {*iter_observed_targets(old_service), *iter_observed_targets(new_service)}
     return any(
         isinstance(step, Return | Fail | Lock)
         or getattr(step, "compensates", ())
@@ -58,7 +58,7 @@ def _collect_own_uses(step: Step) -> set[str]:
     return {name for name in map(get_used_binding, iter_nodes(get_expressions(step))) if name}
 
 
-def _iter_observed_targets(service: Service) -> Iterator[str]:
+def iter_observed_targets(service: Service) -> Iterator[str]:
     """Yield the tables and externals whose content can change the path or the values of a step."""
     for name, table in service.tables.items():
         if table.invariant or table.transitions or table.final_state:

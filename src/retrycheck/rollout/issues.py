@@ -36,7 +36,6 @@ class Issue(NamedTuple):
     key: FindingKey | None = None
     finding: FindingReport | None = None
     is_certain: bool = False
-    is_accepted: bool = False
     cause: str | None = None
     check_digest: str = ""
 
@@ -162,10 +161,7 @@ class _Differences:
 def _iter_own_issues(obligation: ObligationReport) -> Iterator[Issue]:
     own = Issue(obligation.id, obligation, check_digest=obligation.check_digest)
     for finding in obligation.findings:
-        is_certain, is_accepted = finding.semantics == "must", finding.acceptance is not None
-        yield own._replace(
-            key=finding.key, finding=finding, is_certain=is_certain, is_accepted=is_accepted
-        )
+        yield own._replace(key=finding.key, finding=finding, is_certain=finding.semantics == "must")
     if obligation.check_cause is not None:
         yield own._replace(cause=obligation.check_cause)
     elif obligation.verdict != "proven" and not (obligation.findings or obligation.blockers):
@@ -174,7 +170,6 @@ def _iter_own_issues(obligation: ObligationReport) -> Iterator[Issue]:
 
 def _iter_blocker_issues(blocker: BlockerReport, obligation: ObligationReport) -> Iterator[Issue]:
     issue = Issue(blocker.goal, obligation, check_digest=blocker.check_digest)
-    yield from (issue._replace(key=key) for key in blocker.findings)
-    yield from (issue._replace(key=key, is_accepted=True) for key in blocker.accepted_findings)
+    yield from (issue._replace(key=key) for key in (*blocker.findings, *blocker.accepted_findings))
     if blocker.cause is not None:
         yield issue._replace(cause=blocker.cause)

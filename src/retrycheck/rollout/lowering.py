@@ -16,13 +16,14 @@ from retrycheck.model.expressions import (
     RowColumn,
 )
 from retrycheck.model.linking.indexes import find_changed_facts
-from retrycheck.model.rewriting import map_operands
-from retrycheck.model.steps import Call, Insert, Publish, Step, Update, iter_steps, map_steps
+from retrycheck.model.rewriting import map_blocks, map_operands
+from retrycheck.model.steps import Call, If, Insert, Publish, Step, Update, iter_steps, map_steps
 from retrycheck.rollout.alignment import MergeRules
 from retrycheck.rollout.extensions import needs_search
 from retrycheck.rollout.interfaces import Interfaces
 from retrycheck.rollout.merging import NULL, MergedSteps, is_choice, merge_steps
 from retrycheck.rollout.operations import (
+    Steps,
     collect_read_fields,
     find_operation,
     normalize_operation,
@@ -102,9 +103,25 @@ def is_rerouted(releases: Releases, name: str) -> bool:
     )
     if not {old_routing, routing}.isdisjoint((None, "round_robin")):
         return False
-    # A pool that the edit no longer declares has only another name.
-    has_moved = old_pool != pool and ("pools", old_pool, "concurrency") in releases.new.facts
+    has_moved = old_pool != pool and not _is_renamed_pool(releases, old_pool, pool)
     return has_moved or _describe_routing(old_routing) != _describe_routing(routing)
+
+
+def _is_renamed_pool(
+    releases: Releases, old_pool: FactValue | None, pool: FactValue | None
+) -> bool:
+    """Tell whether `pool` is new, and has each operation of `old_pool` that the edit keeps."""
+    old_facts, facts = releases.old.facts, releases.new.facts
+    if None in (old_pool, pool):
+        # The release without a pool has no proof that rests on one.
+        return True
+    if any(path[2] == "pool" and value == pool for path, value in old_facts.items()):
+        return False
+    return all(
+        value == pool
+        for (_, name, attribute), value in facts.items()
+        if attribute == "pool" and releases.get_old_fact(name, "pool") == old_pool
+    )
 
 
 def _describe_routing(routing: FactValue | None) -> object:
@@ -126,7 +143,7 @@ def _lower_operation(
         return LoweredOperation(replace(old, steps=merged.steps), successor, merged)
     service_name = get_service_name(new.name)
     old_service, service = releases.old.services[service_name], releases.new.services[service_name]
-    old = normalize_operation(_add_column_defaults(old, interfaces))
+    old = normalize_operation(_add_column_defaults(_truncate_lists(old, new), interfaces))
     if unsent := interfaces.map_unsent_fields(new):
         new = replace(new, steps=substitute_in_steps(new.steps, unsent))
     new = normalize_operation(new)
@@ -156,6 +173,28 @@ def _lower_operation(
     ):
         return None
     return LoweredOperation(replace(new, steps=merged.steps, poll=poll), new.name, merged)
+
+
+def _truncate_lists(old: Operation, new: Operation) -> Operation:
+    """Remove the elements that are beyond the `bounds.items` of `new` from the steps of `old`."""
+    lengths = {name: len(item.elements) for name, item in new.input.lists.items()}
+    surplus: dict[Expression, Expression] = {
+        InputField(field): NULL
+        for name, item in old.input.lists.items()
+        for element in item.elements[lengths.get(name, len(item.elements)) :]
+        for field in element
+    }
+
+    def is_kept(step: Step) -> bool:
+        loop = step.iteration if isinstance(step, If) else None
+        return loop is None or loop.position < lengths.get(loop.field, loop.position + 1)
+
+    def filter_block(steps: Steps) -> Steps:
+        return tuple(map_blocks(step, filter_block) for step in steps if is_kept(step))
+
+    if not surplus:
+        return old
+    return replace(old, steps=substitute_in_steps(filter_block(old.steps), surplus))
 
 
 def _add_column_defaults(operation: Operation, interfaces: Interfaces) -> Operation:

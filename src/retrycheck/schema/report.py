@@ -137,6 +137,19 @@ class FurtherCalls(Record, frozen=True):
     location: Location
 
 
+class ModelWeakening(Record, frozen=True):
+    """A weakening of the operation or declaration `id` that only the two models show.
+
+    It is part of a repair, and no weakening, if the edit resolves a finding of the same service on
+    one of `repair_targets`.
+    """
+
+    id: str
+    reason: str
+    location: Location
+    repair_targets: tuple[str, ...] = ()
+
+
 class Rollout(Record, frozen=True):
     """The checks of an edit while its base still runs.
 
@@ -144,7 +157,8 @@ class Rollout(Record, frozen=True):
     `advice` has, by identifier, the safe orders of deployments for one that is not proven. `notes`
     describes the findings that the base has in another form. `base_model_hash` is empty if the
     files of the base were damaged. `further_calls` has a weakening for each external without
-    `once_per` that the edit may call more often.
+    `once_per` that the edit may call more often, and `weakenings` one for each piece of work or
+    protection that it removes.
     """
 
     base_model_hash: str
@@ -152,6 +166,7 @@ class Rollout(Record, frozen=True):
     advice: dict[str, tuple[str, ...]] = {}
     notes: tuple[str, ...] = ()
     further_calls: tuple[FurtherCalls, ...] = ()
+    weakenings: tuple[ModelWeakening, ...] = ()
 
 
 class Report(Record, frozen=True):

@@ -64,6 +64,7 @@ class CompiledService(Value, frozen=True):
     tables that lowerings have added. `lowering` completes `fact_lowering` and `has_derived_values`.
     `owner` and `tier` are empty if absent, and no digest covers them. `index_sizes` has the
     sorted column counts of the `unique_indexes` of each table that has any, by unqualified name.
+    `dead_letter_topics` has the topics of the consumers that are part of each operation.
     """
 
     cache_key: bytes
@@ -78,6 +79,7 @@ class CompiledService(Value, frozen=True):
     owner: str = ""
     tier: str = ""
     index_sizes: dict[str, tuple[int, ...]] = {}
+    dead_letter_topics: dict[str, tuple[str, ...]] = {}
 
 
 class _Body(NamedTuple):
@@ -186,6 +188,13 @@ def compile_service(
         {
             key: tuple(sorted(len(columns) for index, columns in layout.keys.items() if index))
             for key, layout in layouts.items()
+        },
+        {
+            f"{name}.{key}": tuple(
+                get_topic_name(get_entries(context.operations[n])) for n in names
+            )
+            for key, names in consumers.items()
+            if names
         },
     )
 

@@ -37,11 +37,16 @@ def iter_exempt_work(report: LazyReport, renames: Renames, name: str) -> Iterato
 def iter_lowered_work(
     base: LazyReport, report: LazyReport, renames: Renames, name: str
 ) -> Iterator[str]:
-    """Yield a phrase for work that may have moved to `name`, below its default recoverability."""
-    new = renames.new[name]
-    if (old := renames.old.get(renames.operations.get(name, ""))) and old.shape == new.shape:
-        return
+    """Yield a phrase if `name` is newly below its default recoverability, or work moves there."""
+    new, old_name = renames.new[name], renames.operations.get(name)
     if not is_below_default(level := _get_level(report, name), name, new):
+        return
+    if old_name is None or not (
+        _get_level(base, old_name) or "recoverability" in renames.old[old_name].opt_outs
+    ):
+        yield f"its recoverability is {level}, which demands less than the default"
+        return
+    if renames.old[old_name].shape == new.shape:
         return
     old_counts, counts = _count_work(renames, name)
     for other, old_name in renames.operations.items():

@@ -29,6 +29,7 @@ from retrycheck.schema.intent import (
 )
 from retrycheck.schema.options import is_selected
 from retrycheck.schema.report import ObligationReport
+from retrycheck.schema.summaries import OperationSummary
 
 _Members = Mapping[str, Any]
 _Obligations = Mapping[str, ObligationReport]
@@ -153,6 +154,8 @@ class IntentComparer:
                 is_first &= not (old and old.members.get("once_per"))
                 texts += _iter_effect_weakenings(old.members if old else {}, members)
             is_listed = is_first and members.get("once_per") == ONCE_PER_STEP
+            if is_listed and self._has_new_call(key):
+                texts.append("`once_per: step` is new, and is trusted for a new external or call")
             is_listed &= f"{name}/{EFFECT_REQUIREMENT}" in self._old or any(
                 key in operation.targets for operation in self._renames.new.values()
             )
@@ -169,6 +172,22 @@ class IntentComparer:
                     causes,
                     declaration.location,
                 )
+
+    def _has_new_call(self, key: str) -> bool:
+        """Tell whether the external `key` is new, or an operation has a further call of it."""
+        renames = self._renames
+        old_key = next((old for old, new in renames.new_keys.items() if new == key), key)
+        if any(
+            _count_calls(operation, key)
+            > _count_calls(renames.old.get(renames.operations.get(name, "")), old_key)
+            for name, operation in renames.new.items()
+        ):
+            return True
+        # No step shows the rename of an external that has no call.
+        removed_keys = self._base.declarations.keys() - self._report.declarations.keys()
+        removed = filter(None, map(self._base.get_declaration, removed_keys - {*renames.new_keys}))
+        is_renamed = any(item.members.get("once_per") == ONCE_PER_STEP for item in removed)
+        return not (self._base.declares(old_key) or is_renamed)
 
     def iter_requirement_weakenings(
         self, old: ObligationReport, new: ObligationReport
@@ -282,6 +301,10 @@ def _pair_steps(
                 unpaired.append(step)
         removed, added = [step for steps in candidates.values() for step in steps], unpaired
     return pairs, removed, added
+
+
+def _count_calls(operation: OperationSummary | None, key: str) -> int:
+    return (key in operation.targets) + operation.repeated_externals.count(key) if operation else 0
 
 
 def _is_question(obligation: ObligationReport) -> bool:

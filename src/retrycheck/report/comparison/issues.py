@@ -43,11 +43,13 @@ class IssueChanges:
     """`undecided` holds the issues that a fault of either run keeps from being compared.
 
     `edited` holds the unknowns without a finding that the base had too, for another check.
+    `excused` holds the findings that the base lacks, and that their own operation accepts.
     """
 
     new: list[Issue] = field(default_factory=list)
     undecided: list[Issue] = field(default_factory=list)
     edited: list[Issue] = field(default_factory=list)
+    excused: list[Issue] = field(default_factory=list)
 
 
 def iter_issues(obligation: ObligationReport) -> Iterator[Issue]:
@@ -122,7 +124,7 @@ def compare_issues(
         qualified = _qualify_issue(issue, renames) if renames else issue
         is_moved = issue.goal == current.id and issue.key in moved_keys
         is_known = not is_moved and any(_includes(old, qualified) for old in old_issues)
-        if issue.is_accepted or is_known:
+        if is_known:
             continue
         if (
             issue.key is None
@@ -135,8 +137,20 @@ def compare_issues(
         is_local = issue.goal == current.id and not _is_chain(issue)
         is_hidden = current.id in faulty_goals if is_local else bool(faulty_goals)
         is_undecided = is_hidden or issue.cause in TRANSIENT_CAUSES
-        (changes.undecided if is_undecided else changes.new).append(issue)
+        if is_undecided or not issue.is_accepted:
+            (changes.undecided if is_undecided else changes.new).append(issue)
+        elif _has_own_acceptance(current, issue):
+            changes.excused.append(issue)
     return changes
+
+
+def _has_own_acceptance(obligation: ObligationReport, issue: Issue) -> bool:
+    """The entry of a receiver is meant to cover the repeats of each sender, including a new one."""
+    return issue.goal == obligation.id and any(
+        finding.acceptance and finding.acceptance.operation == get_operation_name(obligation.id)
+        for finding in obligation.findings
+        if finding.key == issue.key
+    )
 
 
 def compare_with_verdict(old: ObligationReport, current: ObligationReport) -> IssueChanges:

@@ -1,21 +1,24 @@
 """Adds the obligations of the `rollout` of a report to its comparison."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 
 import msgspec
 
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.reading import LazyReport
 from retrycheck.schema.changes import Change
-from retrycheck.schema.report import ROLLOUT_SUFFIX, Rollout
-from retrycheck.schema.summaries import OperationSummary
+from retrycheck.schema.facts import FactValue
+from retrycheck.schema.report import ROLLOUT_SUFFIX, ModelWeakening, Rollout
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 
 _CAUSE = "the old release runs beside the edit until its deployment ends"
-_UNCHECKED_CAUSE = (
-    "it is not checked while both releases run, which needs the files of the base: give --base the "
-    "model, or the run that the edit was submitted with"
+_NEEDS_FILES = (
+    "which needs the files of the base: give --base the model, or the run that the edit was "
+    "submitted with"
 )
+_UNCHECKED_CAUSE = f"it is not checked while both releases run, {_NEEDS_FILES}"
+_UNCOMPARED_CAUSE = f"its steps are not compared with those of the base, {_NEEDS_FILES}"
 
 
 def get_rollout(report: LazyReport, base_model_hash: str) -> Rollout | None:
@@ -49,23 +52,46 @@ def iter_further_calls(
             yield Change(item.id, "weakened", True, None, None, item.reasons, item.location)
 
 
+def iter_model_weakenings(
+    base: LazyReport, report: LazyReport, repaired_targets: Collection[tuple[str, str]]
+) -> Iterator[ModelWeakening]:
+    """`repaired_targets` has the service and the target of each finding that the edit resolves."""
+    rollout = get_rollout(report, base.header.model_hash)
+    for item in rollout.weakenings if rollout else ():
+        service_name = get_service_name(item.id)
+        if not any((service_name, target) in repaired_targets for target in item.repair_targets):
+            yield item
+
+
 def iter_unchecked_rollouts(
     base: LazyReport, report: LazyReport, renames: Renames, is_edited: Callable[[str], bool]
 ) -> Iterator[Change]:
-    """Yield a weakening for each edited operation. The reports do not tell if its edit is safe."""
-    for name, old_name in (
-        renames.operations.items() if not get_rollout(report, base.header.model_hash) else ()
-    ):
-        old, new = renames.old[old_name], renames.new[name]
-        if (
-            new.location is not None
-            and "rollout" not in new.opt_outs
-            and _describe_steps(old) != _describe_steps(new)
-            and is_edited(name)
-        ):
-            causes = (_UNCHECKED_CAUSE,)
-            yield Change(name + ROLLOUT_SUFFIX, "weakened", True, None, None, causes, new.location)
+    """Yield a weakening for each edit that only a comparison of the two models can pass."""
+    if get_rollout(report, base.header.model_hash):
+        return
+    for name, old_name in renames.operations.items():
+        new = renames.new[name]
+        old_code, code = _get_code_digest(base, old_name), _get_code_digest(report, name)
+        old_routing, routing = _get_routing(base, old_name), _get_routing(report, name)
+        is_rerouted = "routing" in old_routing and old_routing != routing
+        is_checked = "rollout" not in new.opt_outs
+        if new.location and (old_code != code or (is_rerouted and is_checked)) and is_edited(name):
+            subject_id = name + ROLLOUT_SUFFIX * is_checked
+            causes = (_UNCHECKED_CAUSE if is_checked else _UNCOMPARED_CAUSE,)
+            yield Change(subject_id, "weakened", True, None, None, causes, new.location)
+    for key in (key for key in report.declarations if not base.declares(key)):
+        item = report.get_declaration(key)
+        is_query = item is not None and item.members.get("idempotency") == "read_only"
+        if item and is_query and key not in renames.new_keys.values():
+            yield Change(key, "weakened", True, None, None, (_UNCOMPARED_CAUSE,), item.location)
 
 
-def _describe_steps(operation: OperationSummary) -> object:
-    return operation.shape, operation.targets[1:], operation.field_uses
+def _get_code_digest(report: LazyReport, name: str) -> str | None:
+    service = report.get_service(get_service_name(name))
+    return service.digests.get(f"operation {name}") if service else None
+
+
+def _get_routing(report: LazyReport, name: str) -> dict[str, FactValue]:
+    service = report.get_service(get_service_name(name))
+    paths = [("operations", name, attribute) for attribute in ("routing", "pool")]
+    return {f.path[2]: f.value for f in (service.facts if service else ()) if f.path in paths}

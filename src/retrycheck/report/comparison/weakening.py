@@ -35,7 +35,7 @@ from retrycheck.report.comparison.step_flags import (
 from retrycheck.report.facts import format_names
 from retrycheck.report.reading import LazyReport, get_operation_name
 from retrycheck.schema.dates import is_extended
-from retrycheck.schema.findings import FindingReport
+from retrycheck.schema.findings import AcceptEntry, FindingReport
 from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport
 from retrycheck.schema.requirements import Bounds, Requirement, get_service_name
@@ -120,20 +120,10 @@ class WeakeningFinder:
             if not (mark.is_inbox and self._is_new_or_marked_table(name, mark.target)):
                 line = mark.location.line
                 yield f"new `{mark.kind}` mark on {mark.subject} (line {line})", mark.location
-        old_entries = []
-        for entry in old.acceptances:
-            key = self._renames.rename_finding(entry.obligation_id, entry.finding_key)
-            old_entries.append(replace(entry, target=key.target, namespace=key.namespace))
-        # An earlier release has no namespace for an entry that names its table as `service.table`.
-        for entry in () if self._report.header.has_model_of(self._base.header) else new.acceptances:
-            key = self._renames.qualify_finding(entry.obligation_id, entry.finding_key)
-            ends = [old.expires for old in old_entries if old.covers(entry.requirement, key)]
-            if not entry.is_expired and all(is_extended(end, entry.expires) for end in ends):
-                subject = "a later `expires` of the" if ends else "new"
-                text = (
-                    f"{subject} `accept` of {entry.requirement} on {entry.target}: {entry.reason}"
-                )
-                yield text.rstrip("."), entry.location
+        for entry, is_extension in self.list_new_acceptances(name):
+            subject = "a later `expires` of the" if is_extension else "new"
+            text = f"{subject} `accept` of {entry.requirement} on {entry.target}: {entry.reason}"
+            yield text.rstrip("."), entry.location
         # An existing operation that opts out has a removed obligation.
         opt_outs = [r for r in new.opt_outs if r not in old.opt_outs]
         obligations = self._base.find_obligations(old_name) if old_name and opt_outs else {}
@@ -164,6 +154,22 @@ class WeakeningFinder:
         if 0 < new.item_count < old.item_count:
             texts.append(f"bounds.items was lowered from {old.item_count} to {new.item_count}")
         yield from ((text, new.location) for text in texts)
+
+    def list_new_acceptances(self, name: str) -> list[tuple[AcceptEntry, bool]]:
+        """Return each entry that tolerates more, and whether only its `expires` does."""
+        old = self._renames.old.get(self._renames.operations.get(name, ""), _NO_OPERATION)
+        old_entries, entries = [], []
+        for entry in old.acceptances:
+            key = self._renames.rename_finding(entry.obligation_id, entry.finding_key)
+            old_entries.append(replace(entry, target=key.target, namespace=key.namespace))
+        # An earlier release has no namespace for an entry that names its table as `service.table`.
+        is_same_model = self._report.header.has_model_of(self._base.header)
+        for entry in () if is_same_model else self._renames.new[name].acceptances:
+            key = self._renames.qualify_finding(entry.obligation_id, entry.finding_key)
+            ends = [old.expires for old in old_entries if old.covers(entry.requirement, key)]
+            if not entry.is_expired and all(is_extended(end, entry.expires) for end in ends):
+                entries.append((entry, bool(ends)))
+        return entries
 
     def _iter_hidden_steps(
         self,

@@ -1,4 +1,5 @@
-# expect exit: 0
+# expect exit: 3
+# The edit deletes work, which is a weakening.
 topics:
   orders: {fields: {id: string, customer: string, amount: int, kind: [card, invoice]}, identity: id}
   paid: {fields: {id: string, amount: int}, identity: id}

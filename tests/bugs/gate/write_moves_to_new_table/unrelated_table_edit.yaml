@@ -1,5 +1,6 @@
 # expect exit: 1
-# without rollout: 0
+# without rollout: 3
+# The table is no weakening, but the deleted update is.
 services:
   s:
     tables:

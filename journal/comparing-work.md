@@ -1,0 +1,33 @@
+# Comparing the work of two models
+
+**Problem.** The gate compared reports, and passed whatever no summary described. A design review mutated 462 proven models, ran 1,000 mutants, and read 40 of the 205 that stayed proven and passed.
+25 were real faults: deleted work, a lost version or status guard, a lost rollback, an event before the test of its conflict, a `fail` turned into a `return`. No requirement says which work is owed, so no search can find these.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| A digest of each step's path conditions in the report, and any change is a weakening (the review's prototype) | It stopped 139 of the 205. It also blocked 10 of 41 harmless test edits and 2 of 36 repairs, took `x == true` for a change of `x`, and missed locks, rollbacks, swaps and `fail`. It exempted a whole operation once the edit resolved any finding, so deleting the faulty step counted as a repair. |
+| `rollout/conditions.py`, which has the conjuncts of each path | Not built. A conjunct is a digest, so `outcome == ok` and an early return on `declined` differ, and a commit is no part of a path. |
+| Z3 for each pair of conditions | Not built. An implication does not tell a lost guard from a changed business condition, and planners fork. |
+| Decision diagrams over finite domains | Chosen. |
+
+**Design.** `rollout/work/` walks each edited operation once for each release, and gives every step the condition under which it takes effect, including the commit of its transaction.
+The variables are the outcome of a call, the presence of a row, a column or field with listed values, and the order of two values. The Boolean of a write is a formula over these, so a `where`, a read with an `if`, and a failing insert give the same variables.
+
+From a diagram follow the values of each variable that exclude or restrict the step. For an outcome, a row or a version, these must stay. Any other test is a business condition: its column or field must still be tested, or be replaced by a newly tested one.
+The edit is walked twice. The second walk adds what no step spells out, such as that an update needs its row. Only the edit gets that credit: otherwise each update that becomes an upsert would lose a guard.
+A `fail` is treated as the guard of the acknowledgement, which reuses the same comparison.
+
+The result is stored with the rollout, because only that check has both models. A repair is recognized in the comparison of the reports: a loss names its targets, and passes only if the edit resolves a finding of the service on one of them. Deleting the last step on a target is never a repair.
+
+**Measured.** All 10 reviewed mutants and the 5 known pairs now fail the gate. Of the 100 pairs of a faulty design and its repair in `tests/cases` (without `handlers`), none that passed before is blocked now.
+Of the safe edits in `tests/rollout/edits`, four now need a review, as intended: two remove an inbox, one a lock, and one a call.
+
+**Wrong guesses.**
+
+- Steps with equal keys and values were to be merged into one piece of work. Deleting one of two branches then looks like a narrower condition, so a merge must imply the old condition.
+- Each earlier call's success was to be a guard. Every swap of two steps would then be a weakening, although the search checks those.
+- The outcome of a provider and that of the operation which now calls it were unrelated, so moving a charge behind a callee lost a guard. Paired steps now pair their outcomes.
+
+**Limits.** A negated test of an input field is a changed business condition, and passes. So does another value in a write. An operation with over 300 variables fails closed.

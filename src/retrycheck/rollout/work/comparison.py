@@ -1,0 +1,429 @@
+"""Pairs the steps of each edited operation with those of the base, and reports what is lost."""
+
+from collections.abc import Callable, Iterable, Iterator
+from functools import cached_property
+from typing import NamedTuple
+
+from retrycheck.analysis.footprints import Channel
+from retrycheck.model.declarations import Model, Operation, Service
+from retrycheck.model.steps import (
+    Insert,
+    Read,
+    Update,
+    Write,
+    get_step_target,
+    iter_steps,
+)
+from retrycheck.rollout.extensions import iter_observed_targets
+from retrycheck.rollout.operations import find_operation, get_work_target
+from retrycheck.rollout.releases import Releases
+from retrycheck.rollout.routes import Leaf, get_code
+from retrycheck.rollout.work.diagrams import NEVER, Condition, DiagramLimitError, Diagrams
+from retrycheck.rollout.work.guards import Guard, iter_lost_guards, list_guards
+from retrycheck.rollout.work.profiles import Exclusion, OperationProfile, StepProfile
+from retrycheck.rollout.work.terms import Source, Term
+from retrycheck.schema.requirements import get_service_name
+
+# Each level excludes the anomalies of those before it.
+_ISOLATION_LEVELS = ("mysql_repeatable_read", "snapshot", "serializable")
+_PAIRING_KEYS: tuple[Callable[[StepProfile], object], ...] = (
+    lambda profile: (profile.key, profile.values, profile.condition),
+    lambda profile: (profile.key, profile.values),
+    lambda profile: (profile.key, profile.condition, type(profile.step)),
+    lambda profile: (profile.key, type(profile.step)),
+    lambda profile: profile.values,
+    lambda profile: profile.key,
+    lambda profile: type(profile.step),
+    # No write replaces a delete, nor the reverse.
+    lambda profile: isinstance(profile.step, Insert | Update) or id(profile),
+)
+
+
+class WorkLoss(NamedTuple):
+    """`step_index` is that of a step of `operation` in the edit, if the loss has one.
+
+    The loss is part of a repair if the edit resolves a finding on one of `repair_targets`.
+    """
+
+    operation: str
+    reason: str
+    step_index: int | None = None
+    repair_targets: tuple[str, ...] = ()
+
+
+def iter_work_losses(releases: Releases) -> Iterator[WorkLoss]:
+    successors, operations = releases.retired, releases.changed_operations
+    for name, (old, new) in operations.items():
+        new = find_operation(releases.new, successors[name]) if name in successors else new
+        if old is None or (new and _describe_code(old) == _describe_code(new)):
+            continue
+        subject = new.name if new else releases.base_names.get(name, name)
+        try:
+            yield from list(_WorkComparer(releases, old, new, subject).iter_losses())
+        except DiagramLimitError:
+            reason = "its conditions are too many to compare, so the edit may remove a guard"
+            yield WorkLoss(subject, reason)
+
+
+def _describe_code(operation: Operation) -> object:
+    return operation.poll, get_code(operation.steps)
+
+
+class _Release:
+    """The steps of `operation` that do work, or on which other steps of its service rest."""
+
+    def __init__(self, operation: Operation, model: Model, diagrams: Diagrams[Term]) -> None:
+        self.operation, self._model, self._diagrams = operation, model, diagrams
+        self.profile = OperationProfile(operation, model, diagrams, is_exact=False)
+        self.work = [p for p in self.profile.steps if get_work_target(p.step, operation, model)]
+
+    @cached_property
+    def exact_profile(self) -> OperationProfile:
+        return OperationProfile(self.operation, self._model, self._diagrams, is_exact=True)
+
+    def get_conditions(self, profiles: Iterable[StepProfile]) -> tuple[Condition, Condition]:
+        """Return the written and the exact condition under which one of `profiles` runs."""
+        indexes = {profile.step.index for profile in profiles}
+        written, exact = (
+            self._diagrams.disjoin(*(p.condition for p in each.steps if p.step.index in indexes))
+            for each in (self.profile, self.exact_profile)
+        )
+        return written, exact
+
+
+class _WorkComparer:
+    """`new` is `None` if the edit removes `old`. `subject` is the name that losses have."""
+
+    def __init__(
+        self, releases: Releases, old: Operation, new: Operation | None, subject: str
+    ) -> None:
+        self._releases, self._subject = releases, subject
+        self._diagrams = Diagrams[Term]()
+        self._old = _Release(old, releases.old, self._diagrams)
+        self._new = _Release(new, releases.new, self._diagrams) if new else None
+        self._old_service = releases.old.services[get_service_name(old.name)]
+        self._service = releases.new.services.get(get_service_name(subject))
+        observed = set(iter_observed_targets(self._old_service)) & self._old_service.tables.keys()
+        self._old_steps = [
+            profile
+            for profile in self._old.profile.steps
+            if profile.condition != NEVER
+            and (profile in self._old.work or getattr(profile.step, "table", "") in observed)
+        ]
+        self._unpaired = list(self._new.profile.steps) if self._new else []
+        self._partners: dict[StepProfile, StepProfile] = {}
+
+    def iter_losses(self) -> Iterator[WorkLoss]:
+        self._pair_steps()
+        for old in self._old_steps:
+            if old not in self._partners and old in self._old.work:
+                yield from self._iter_unpaired_losses(old)
+        if self._new is None:
+            return
+        for new in dict.fromkeys(self._partners.values()):
+            olds = [old for old, partner in self._partners.items() if partner is new]
+            yield from self._iter_lost_protections(self._new, olds, new)
+        yield from self._iter_lost_columns()
+        if self._old.work:
+            yield from self._iter_lost_failures(self._new)
+
+    def _pair_steps(self) -> None:
+        for is_same_target in (_has_same_target, self._is_replaced_target):
+            for get_key in _PAIRING_KEYS:
+                for old in (old for old in self._old_steps if old not in self._partners):
+                    for new in self._unpaired:
+                        if get_key(old) == get_key(new) and is_same_target(old, new):
+                            self._partners[old] = new
+                            self._unpaired.remove(new)
+                            break
+        for old in [old for old in self._old_steps if old not in self._partners]:
+            pairs = self._partners.items()
+            if (
+                partner := next((new for o, new in pairs if self._is_merged(old, o, new)), None)
+            ) or (old in self._old.work and (partner := self._find_new_route(old))):
+                self._partners[old] = partner
+
+    def _is_replaced_target(self, old: StepProfile, new: StepProfile) -> bool:
+        names = get_step_target(old.step), get_step_target(new.step)
+        return _get_kind(old) == _get_kind(new) and self._is_same_owner(*names)
+
+    def _is_same_owner(self, old_name: str, name: str) -> bool:
+        """A new declaration continues one that is gone. The rollout decides if that is safe."""
+        return old_name == name or not (
+            _declares(self._releases.new, self._service, old_name)
+            or _declares(self._releases.old, self._old_service, name)
+        )
+
+    def _is_merged(self, old: StepProfile, other: StepProfile, new: StepProfile) -> bool:
+        """Tell whether `new`, the partner of `other`, does the work of `old` too."""
+        diagrams = self._diagrams
+        if not (_has_same_target(old, new) and diagrams.implies(old.condition, new.condition)):
+            return False
+        if diagrams.conjoin(old.condition, other.condition) == NEVER:
+            return (new.key, new.values) != (other.key, other.values) or _is_same_work(old, new)
+        columns = _collect_columns(old) - _collect_columns(other)
+        return old.key == new.key and bool(columns) and columns <= _collect_columns(new)
+
+    def _find_new_route(self, old: StepProfile) -> StepProfile | None:
+        """Return a new step that leads to work on all targets to which `old` did."""
+        targets = {leaf.target for leaf in self._collect_old_leaves(old)}
+        for new in self._unpaired if targets else ():
+            assert self._new is not None
+            if not isinstance(new.step, Read) and targets <= {
+                leaf.target for leaf in self._collect_leaves(new, self._new)
+            }:
+                return new
+        return None
+
+    def _collect_old_leaves(self, old: StepProfile) -> set[Leaf]:
+        return self._releases.old_routes.collect_leaves(old.step, self._old.operation)
+
+    def _collect_leaves(self, profile: StepProfile, release: _Release) -> set[Leaf]:
+        return self._releases.new_routes.collect_leaves(profile.step, release.operation)
+
+    def _iter_unpaired_losses(self, old: StepProfile) -> Iterator[WorkLoss]:
+        target = get_step_target(old.step)
+        if moved := self._find_moved_step(old):
+            # The steps that send its input are on the path to it.
+            paths = [(moved[0], [moved[1]])]
+            if self._new and (sends := self._list_sends(self._new, moved[0].operation)):
+                paths.append((self._new, sends))
+            conditions = [c for release, steps in paths for c in release.get_conditions(steps)]
+            for guard in self._list_lost_guards(old.condition, conditions):
+                reason = (
+                    f"{_describe_step(old)} moves to {moved[0].operation.name}, and no longer "
+                    f"depends on {guard.describe_test()}"
+                )
+                yield WorkLoss(self._subject, reason, None, (target, guard.owner))
+        elif not self._is_done_elsewhere(old):
+            is_kept = self._new and any(_has_same_target(old, new) for new in self._new.work)
+            reason = f"{_describe_step(old)} is deleted"
+            yield WorkLoss(self._subject, reason, None, (target,) if is_kept else ())
+
+    def _find_moved_step(self, old: StepProfile) -> tuple[_Release, StepProfile] | None:
+        """Return a step that another operation gains on the target of `old`."""
+
+        def count_steps(operation: Operation | None) -> int:
+            steps = iter_steps(operation.steps) if operation else ()
+            return sum(type(s) is type(old.step) and get_step_target(s) == target for s in steps)
+
+        target = get_step_target(old.step)
+        for before, after in self._releases.changed_operations.values():
+            if after and after.name != self._subject and count_steps(after) > count_steps(before):
+                release = _Release(after, self._releases.new, self._diagrams)
+                steps = [p for p in release.work if _has_same_target(old, p) and p.condition]
+                if steps:
+                    return release, max(steps, key=lambda profile: _is_same_work(old, profile))
+        return None
+
+    def _list_sends(self, release: _Release, receiver: Operation) -> list[StepProfile]:
+        routes = self._releases.new_routes
+        return [
+            profile
+            for profile in release.profile.steps
+            if any(
+                receiver.name in (item.name, *routes.collect_downstream(item))
+                for item in routes.list_step_receivers(profile.step, release.operation)
+            )
+        ]
+
+    def _is_done_elsewhere(self, old: StepProfile) -> bool:
+        """Tell whether another route does the work of `old` for its inputs, with the same keys."""
+        leaves = self._collect_old_leaves(old)
+        if not (leaves and all(leaf.digest for leaf in leaves)):
+            return False
+        routes = [(self._new, p) for p in self._new.work] if self._new else []
+        routes = [(release, p) for release, p in routes if not _has_same_target(old, p)]
+        topic = self._old.operation.topic
+        for peer in self._releases.new_routes.list_receivers(Channel(topic, True)) if topic else ():
+            if peer.name != self._subject and self._can_reach(peer, leaves):
+                release = _Release(peer, self._releases.new, self._diagrams)
+                routes += ((release, profile) for profile in release.work)
+        return any(
+            self._diagrams.implies(old.condition, profile.condition)
+            and leaves <= self._collect_leaves(profile, release)
+            for release, profile in routes
+        )
+
+    def _can_reach(self, operation: Operation, leaves: set[Leaf]) -> bool:
+        collect_leaves = self._releases.new_routes.collect_leaves
+        steps = iter_steps(operation.steps)
+        work = (step for step in steps if get_work_target(step, operation, self._releases.new))
+        return any(leaves <= collect_leaves(step, operation) for step in work)
+
+    def _iter_lost_protections(
+        self, release: _Release, olds: list[StepProfile], new: StepProfile
+    ) -> Iterator[WorkLoss]:
+        subject, target = _describe_step(new), get_step_target(olds[0].step)
+
+        def create_loss(text: str, *owners: str) -> WorkLoss:
+            targets = target, self._subject, *owners
+            return WorkLoss(self._subject, f"{subject} {text}", new.step.index, targets)
+
+        # A step can be split into one for each branch.
+        copies = [new, *(other for other in self._unpaired if _is_same_work(new, other))]
+        if not isinstance(new.step, Read):
+            conditions = release.get_conditions(copies)
+            if conditions[0] == NEVER and olds[0] in self._old.work:
+                reason = f"{subject} never takes effect, or is always rolled back"
+                yield WorkLoss(self._subject, reason, new.step.index)
+            old_condition = self._diagrams.disjoin(*(old.condition for old in olds))
+            for guard in self._list_lost_guards(old_condition, conditions):
+                yield create_loss(f"has lost its test of {guard.describe_test()}", guard.owner)
+        if self._has_unchecked_key(olds[0], new):
+            text = "gets another key, and the opt-out of idempotency hides that from the rollout"
+            yield WorkLoss(self._subject, f"{subject} {text}", new.step.index)
+        for old in olds:
+            for exclusion in self._list_lost_exclusions(release, old, new):
+                yield create_loss(f"is no longer under {_describe_exclusion(exclusion)}")
+            for other in self._list_separated_steps(old, new):
+                text = f"no longer commits together with {_describe_step(other)}"
+                yield create_loss(text, get_step_target(other.step))
+
+    def _has_unchecked_key(self, old: StepProfile, new: StepProfile) -> bool:
+        external = self._releases.new.externals.get(get_step_target(new.step))
+        return (
+            "idempotency" in self._old.operation.opt_outs
+            and self._releases.is_checked(self._subject)
+            and not (isinstance(old.step, Read) or (external and external.idempotency != "by_key"))
+            and old.has_stable_key
+            and old.key != new.key
+        )
+
+    def _list_lost_guards(
+        self, old: Condition, conditions: Iterable[Condition], keeps_exclusions: bool = True
+    ) -> list[Guard]:
+        """A step of the edit runs only if each of `conditions` holds."""
+        diagrams, conditions = self._diagrams, list(conditions)
+        if any(diagrams.implies(condition, old) for condition in conditions):
+            return []
+        guards = [guard for condition in conditions for guard in list_guards(diagrams, condition)]
+        old_guards = [
+            guard if keeps_exclusions else guard._replace(excluded=frozenset())
+            for guard in list_guards(diagrams, old)
+        ]
+        assigned = _collect_assigned_columns(self._old_service)
+        pairs = self._partners.items()
+        renamed = {(get_step_target(a.step), get_step_target(b.step)) for a, b in pairs}
+
+        def is_same_owner(old_name: str, name: str) -> bool:
+            return (old_name, name) in renamed or self._is_same_owner(old_name, name)
+
+        return list(iter_lost_guards(old_guards, guards, is_same_owner, assigned))
+
+    def _list_lost_exclusions(
+        self, release: _Release, old: StepProfile, new: StepProfile
+    ) -> list[Exclusion]:
+        """One that is new replaces one that is gone. A write locks its row without a read."""
+        steps = [profile.step for profile in release.profile.steps]
+        read_tables = {step.table for step in steps if isinstance(step, Read)}
+        written_tables = {step.table for step in steps if isinstance(step, Write)}
+        lost = [
+            item
+            for item in sorted(old.exclusions - new.exclusions)
+            if not (item.kind == "for_update" and item.name in written_tables - read_tables)
+        ]
+        old_rank = max(map(_rank_isolation, old.exclusions), default=0)
+        gained = [
+            item
+            for item in new.exclusions - old.exclusions
+            if item.kind != "isolation" or _rank_isolation(item) > old_rank
+        ]
+        return lost[len(gained) :]
+
+    def _list_separated_steps(self, old: StepProfile, new: StepProfile) -> list[StepProfile]:
+        """Return the earlier steps of the transaction of `old` that `new` does not commit with."""
+        return [
+            partner
+            for other, partner in self._partners.items()
+            if other.transaction_index == old.transaction_index is not None
+            and other.step.index < old.step.index
+            and partner is not new
+            and (
+                new.transaction_index is None or partner.transaction_index != new.transaction_index
+            )
+            and self._diagrams.conjoin(old.condition, other.condition) != NEVER
+        ][:1]
+
+    def _iter_lost_columns(self) -> Iterator[WorkLoss]:
+        """Yield each column that stays declared, and that an update no longer sets."""
+        gained = set[Source]()
+        for before, after in self._releases.changed_operations.values():
+            if after and after.name != self._subject:
+                gained |= _collect_written_columns(after) - _collect_written_columns(before)
+        tables = self._service.tables if self._service else {}
+        for old, new in self._partners.items():
+            if not (old in self._old.work and isinstance(old.step, Update)):
+                continue
+            table = tables.get(old.step.table) if _has_same_target(old, new) else None
+            others = (p for p in self._unpaired if _has_same_target(old, p))
+            kept = _collect_columns(new).union(*map(_collect_columns, others))
+            for name in sorted(_collect_columns(old) - kept) if table else ():
+                if table and name in table.columns and Source(old.step.table, name) not in gained:
+                    reason = f"{_describe_step(new)} no longer sets {name}"
+                    yield WorkLoss(self._subject, reason, new.step.index, (old.step.table,))
+
+    def _iter_lost_failures(self, release: _Release) -> Iterator[WorkLoss]:
+        """A `fail` guards the acknowledgement, without which the input is retried."""
+        profiles = self._old.profile, release.profile, release.exact_profile
+        old, *conditions = (self._diagrams.negate(profile.failure) for profile in profiles)
+        targets = tuple(get_step_target(profile.step) for profile in self._old.work)
+        for guard in self._list_lost_guards(old, conditions, keeps_exclusions=False)[-1:]:
+            reason = (
+                f"a `fail` that depends on {guard.describe_test()} is gone, so an input that was "
+                "retried now ends"
+            )
+            yield WorkLoss(self._subject, reason, None, (self._subject, guard.owner, *targets))
+
+
+def _declares(model: Model, service: Service | None, name: str) -> bool:
+    is_table = service is not None and name in service.tables
+    is_shared = name in model.topics or name in model.externals
+    return is_table or is_shared or find_operation(model, name) is not None
+
+
+def _has_same_target(old: StepProfile, new: StepProfile) -> bool:
+    is_same_name = get_step_target(old.step) == get_step_target(new.step)
+    return is_same_name and _get_kind(old) == _get_kind(new)
+
+
+def _get_kind(profile: StepProfile) -> object:
+    return Write if isinstance(profile.step, Write) else type(profile.step)
+
+
+def _is_same_work(first: StepProfile, second: StepProfile) -> bool:
+    return _has_same_target(first, second) and (first.key, first.values) == (
+        second.key,
+        second.values,
+    )
+
+
+def _collect_columns(profile: StepProfile) -> set[str]:
+    step = profile.step
+    if isinstance(step, Insert):
+        return {*step.values, *(step.assignments or ())}
+    return set(step.assignments) if isinstance(step, Update) else set()
+
+
+def _collect_written_columns(operation: Operation | None) -> set[Source]:
+    steps = iter_steps(operation.steps) if operation else ()
+    writes = (step for step in steps if isinstance(step, Insert | Update))
+    return {Source(write.table, name) for write in writes for name in write.assignments or ()}
+
+
+def _collect_assigned_columns(service: Service) -> set[Source]:
+    return set[Source]().union(*map(_collect_written_columns, service.operations.values()))
+
+
+def _rank_isolation(exclusion: Exclusion) -> int:
+    return _ISOLATION_LEVELS.index(exclusion.name) + 1 if exclusion.kind == "isolation" else 0
+
+
+def _describe_exclusion(exclusion: Exclusion) -> str:
+    if exclusion.kind == "for_update":
+        return f"the row lock of {exclusion.name}"
+    return f"`{exclusion.kind}: {exclusion.name}`"
+
+
+def _describe_step(profile: StepProfile) -> str:
+    return f"`{type(profile.step).__name__.lower()}: {get_step_target(profile.step)}`"
