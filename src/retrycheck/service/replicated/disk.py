@@ -27,6 +27,7 @@ from retrycheck.service.replicated.integrity import MAX_START_TABLE_BYTES
 from retrycheck.service.replicated.postgres_log import PostgresLog
 from retrycheck.service.replicated.processes import is_stalled, kill_descendants, kill_processes
 from retrycheck.service.replicated.settings import NodeSettings
+from retrycheck.service.replicated.timeline_switches import complete_first_segments
 
 _POLL_SECONDS = 0.05
 _PROBE_INTERVAL_SECONDS = 1.0
@@ -131,8 +132,11 @@ async def inspect_disk(settings: NodeSettings) -> Inspection:
         return Inspection()
     _reset_invalid_configuration(directory)
     directory.pid_path.unlink(missing_ok=True)
-    if _needs_wal_of_primary(directory):
+    program = directory.programs.postgres_directory / "pg_controldata"
+    control_data = directory.programs.run_program(program, directory.data_path).stdout
+    if _needs_wal_of_primary(directory, control_data):
         return Inspection()
+    complete_first_segments(directory, control_data)
     inspection = await _repeat_inspection(settings)
     directory.pid_path.unlink(missing_ok=True)
     if inspection.state is None:
@@ -192,10 +196,8 @@ def _reset_invalid_configuration(directory: NodeDirectory) -> None:
             directory.programs.run_program("cp", "--backup=numbered", os.devnull, path)
 
 
-def _needs_wal_of_primary(directory: NodeDirectory) -> bool:
+def _needs_wal_of_primary(directory: NodeDirectory, control_data: str) -> bool:
     """Return whether the data is a clone, or was rewound, and is not consistent yet."""
-    program = directory.programs.postgres_directory / "pg_controldata"
-    control_data = directory.programs.run_program(program, directory.data_path).stdout
     has_backup_start = re.search(r"Backup start location: +(?!0/0$)\S", control_data, re.MULTILINE)
     return bool(has_backup_start) or (directory.data_path / "backup_label").exists()
 
