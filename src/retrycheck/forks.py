@@ -10,6 +10,7 @@ from typing import Any, NoReturn, cast
 
 from retrycheck.cores import find_cpu_quota, list_allowed_cores
 from retrycheck.memory import measure_free_bytes
+from retrycheck.orphans import set_parent_death_signal
 
 # The parent decodes all results, which it cannot do for more processes than this.
 _MAX_PROCESS_COUNT = 8
@@ -143,6 +144,7 @@ def _send_results(function: Callable[[int], bytes], indexes: range, writer: Conn
         # An inherited socket or lock would outlive a killed parent, and an inherited reader would
         # keep `send_bytes` from failing after the parent's death.
         signal.set_wakeup_fd(-1)
+        set_parent_death_signal()
         os.closerange(0, writer.fileno())
         os.closerange(writer.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
         for index in indexes:

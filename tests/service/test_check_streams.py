@@ -140,7 +140,7 @@ async def test_mutated_submission_is_queued_or_disconnects_the_planner(caplog):
             refusal_count += 1
         await planner.stop()
         await asyncio.gather(serving, planner.wait_until_ended())
-        planner_sockets.descriptor_socket.close()
+        planner_sockets.close_side_sockets()
         assert pool.get_statistics().unfinished_check_count == 0
     assert 0 < refusal_count < 300
     assert "cannot handle a message of planner" in caplog.text

@@ -389,7 +389,7 @@ def test_idle_server_stops_replacing_planners_after_a_model_that_exceeds_the_lim
 
 @pytest.mark.parametrize("is_publication", [False, True])
 def test_paused_planner_is_replaced_long_before_the_hang_timeout(sqlite_deployment, is_publication):
-    prelude = "from retrycheck.service.planner import handle\nhandle._BLOCKED_INTERVAL_COUNT = 3"
+    prelude = "import retrycheck.service.process_monitor as m\nm._BLOCKED_INTERVAL_COUNT = 3"
     node = sqlite_deployment.start_server(prelude=prelude)
     sqlite_deployment.start_workers(node)
     token = sqlite_deployment.create_token("ann", "--scope=publish:*/*")

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.divergence import END_INDEX
 from retrycheck.analysis.footprints import is_input_function
-from retrycheck.model.expressions import Binary, Constant, Expression, Unary
+from retrycheck.model.expressions import Binary, Binding, Constant, Expression, Unary
 from retrycheck.model.steps import Fail, If, Lock, Return, Step, Transaction, get_blocks
 from retrycheck.schema.values import Scalar
 
@@ -35,19 +35,32 @@ def decide_condition(flow: DataFlow, condition: Expression, known: KnownValues) 
             return expression
         return Constant(known[expression]) if expression in known else None
 
-    if (constant := get_constant(condition)) is not None:
-        return None if constant.value == UNLISTED_VALUE else bool(constant.value)
-    match flow.resolve_operand(condition):
-        case Unary("not", operand):
-            value = decide_condition(flow, operand, known)
-            return None if value is None else not value
-        case Binary("and" | "or" as name, left, right):
-            sides = [decide_condition(flow, each, known) for each in (left, right)]
-            deciding = name == "or"
-            return deciding if deciding in sides else None if None in sides else sides[0]
-        case Binary(name, left, right):
-            return _decide_comparison(name, get_constant(left), get_constant(right))
-    return None
+    # Bindings share their parts, so a tree of them can be exponential.
+    bound_values: dict[Expression, bool | None] = {}
+
+    def decide_operand(expression: Expression) -> bool | None:
+        if not isinstance(expression, Binding):
+            return decide_expression(expression)
+        if expression not in bound_values:
+            bound_values[expression] = decide_expression(expression)
+        return bound_values[expression]
+
+    def decide_expression(expression: Expression) -> bool | None:
+        if (constant := get_constant(expression)) is not None:
+            return None if constant.value == UNLISTED_VALUE else bool(constant.value)
+        match flow.resolve_operand(expression):
+            case Unary("not", operand):
+                value = decide_operand(operand)
+                return None if value is None else not value
+            case Binary("and" | "or" as name, left, right):
+                sides = [decide_operand(left), decide_operand(right)]
+                deciding = name == "or"
+                return deciding if deciding in sides else None if None in sides else sides[0]
+            case Binary(name, left, right):
+                return _decide_comparison(name, get_constant(left), get_constant(right))
+        return None
+
+    return decide_expression(condition)
 
 
 def _decide_comparison(name: str, left: Constant | None, right: Constant | None) -> bool | None:

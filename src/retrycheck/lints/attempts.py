@@ -45,6 +45,7 @@ from retrycheck.model.steps import (
     get_step_target,
 )
 from retrycheck.relations.index import Relations
+from retrycheck.relations.work_limit import spend_work
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
 
@@ -267,6 +268,8 @@ class Attempt:
         if call.key and self.relations.externals[call.target].idempotency == "by_key":
             key = StepInstance(self, call).resolve_values(call.key)
             return ComputedValue(f"{call.target}.{member}", key)
+        # Each path of calls has its own attempts, so long paths can be exponentially many.
+        spend_work(len(StepInstance(self, call).list_path()) ** 2)
         values = {
             callee.resolve_value(step.values[member], step)
             for callee in self.list_receivers(call)

@@ -38,6 +38,7 @@ from retrycheck.service.storage.results import open_local_cache
 _POLL_SECONDS = 2.0
 _WORKER_POLL_SECONDS = 0.02
 _WORKER_TIMEOUT_SECONDS = 60.0
+_STALL_SECONDS = 60.0
 _READ_BUFFER_BYTES = 2**24
 _MIN_FREE_MEMORY_FRACTION = 0.15
 # The memos of a process are bounded, but those of other models and options add up.
@@ -55,7 +56,7 @@ def start_resident_process(slot: ResidentSlot, memos: Memos) -> None:
                 _detach_process(listener.fileno())
                 memos.pipeline.forget_executions()
                 gc.freeze()
-                run_until_signal(_serve_commands(listener, slot, memos))
+                run_until_signal(_serve_commands(listener, slot, memos), lambda: _STALL_SECONDS)
             finally:
                 os._exit(0)
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import math
 import os
 import time
 from collections.abc import Callable, Coroutine, Sequence
@@ -16,7 +17,7 @@ from retrycheck.cluster.local import LocalExecutor, open_local_executor
 from retrycheck.local.cache import create_cache_directory, read_cached_file, write_cached_file
 from retrycheck.local.models import load_models, should_cache
 from retrycheck.local.reports import get_report_path, read_report, write_report
-from retrycheck.local.signals import run_until_signal
+from retrycheck.local.signals import StallInterrupt, run_until_signal
 from retrycheck.local.slow_checks import skip_slow_checks
 from retrycheck.model.linking.memo import pause_garbage_collection
 from retrycheck.model.loader import LoadedModel, ModelLoader
@@ -24,10 +25,11 @@ from retrycheck.paths import ModelSource
 from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.interfaces import ResultCache
 from retrycheck.pipeline.memory_cache import MemoryCache
+from retrycheck.pipeline.planning import describe_overrun
 from retrycheck.pipeline.rollouts import add_rollout, check_rollout
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.pipeline.snapshots import decode_pipeline, encode_pipeline, should_encode
-from retrycheck.report.build import RenderedReport
+from retrycheck.report.build import RenderedReport, render_unplanned_report
 from retrycheck.report.reading import LazyReport
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.values import compute_digest
@@ -35,6 +37,9 @@ from retrycheck.service.storage.results import open_local_cache
 from retrycheck.service.storage.transactions import StoreError
 
 _PROGRESS_INTERVAL_SECONDS = 1.0
+# The CPU time that one step may take after the deadline. Rendering a report is one step.
+_SMALL_STALL_SECONDS = 10.0
+_LARGE_STALL_SECONDS = 60.0
 RESULTS_NAME = "results.db"
 
 
@@ -104,8 +109,18 @@ def _check_with_cache(
             gc.freeze()
             gc.unfreeze()
     runs = _run_models(pipeline, models, options, cache_directory, settings, start_time)
+    control = RunControl(settings.deadline_seconds, start_time)
+    stall_seconds = _LARGE_STALL_SECONDS if should_cache(files[0]) else _SMALL_STALL_SECONDS
+
+    def get_stall_limit() -> float:
+        is_overdue = time.monotonic() - start_time > (settings.deadline_seconds or math.inf)
+        return stall_seconds if is_overdue else math.inf
+
     try:
-        reports, is_settled = run_until_signal(runs)
+        reports, is_settled = run_until_signal(runs, get_stall_limit)
+    except StallInterrupt:
+        unknown = describe_overrun(control)
+        return [render_unplanned_report(model, options, unknown).join_chunks() for model in models]
     except LookupError:
         # The snapshot names a premise or a check that the results no longer lead to.
         if snapshot_path is not None:

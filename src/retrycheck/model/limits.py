@@ -15,6 +15,8 @@ MAX_EXPIRED_CALLS = 4
 MAX_LET_BINDINGS = 256
 # Of fields, columns, names in a list, and literals in a list.
 MAX_ITEM_COUNT = 1000
+# Of a list that is the argument of a procedure, with the lists that it passes on.
+MAX_KEY_PARTS = 1000
 MAX_INTEGER = 10**15
 # Of `N * expression`. The factors that cannot be built by doubling share the second limit.
 MAX_FACTOR = 10**6

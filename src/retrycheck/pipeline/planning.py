@@ -76,11 +76,17 @@ def list_open_checks(service: ServicePlan) -> list[Check]:
     return [member.check for member in (*members, *resolved) if member.check.outcome is None]
 
 
-def _describe_stop(control: RunControl) -> LocalResult:
+def describe_overrun(control: RunControl) -> LocalResult:
+    """Return the result of a run whose process was stopped from outside, in a long step."""
+    return _describe_stop(control, "its report was built")
+
+
+def _describe_stop(control: RunControl, event: str | None = None) -> LocalResult:
     if control.is_cancelled:
-        return create_unknown("cancelled", "The run was cancelled before it was planned.")
+        reason = f"The run was cancelled before {event or 'it was planned'}."
+        return create_unknown("cancelled", reason)
     return create_unknown(
         "deadline",
-        f"The deadline of {control.deadline_seconds:g} s passed before the run was planned. Run it "
-        "again, or with a longer --deadline.",
+        f"The deadline of {control.deadline_seconds:g} s passed before "
+        f"{event or 'the run was planned'}. Run it again, or with a longer --deadline.",
     )

@@ -494,11 +494,9 @@ class OperationAnalysis:
             case Unary("not", operand):
                 return self._assume(operand, not is_true, known)
             case Binary("and" | "or" as operator, left, right):
-                decides = operator == "or"
-                undecided = self._assume(right, is_true, self._assume(left, not decides, known))
-                if is_true != decides:
-                    return undecided
-                return self._join(self._assume(left, decides, known), undecided)
+                if is_true == (operator == "or"):
+                    return self._split_knowledge(condition, known)[is_true]
+                return self._assume(right, is_true, self._assume(left, is_true, known))
             case Binary(operator, left, right) if operator in _NEGATIONS:
                 values = self._evaluate(left, known), self._evaluate(right, known)
                 is_order = operator not in ("==", "!=")
@@ -519,6 +517,17 @@ class OperationAnalysis:
             values_ = self._evaluate(condition, known)._replace(can_be_null=False)
             return self._restrict(condition, values_, known)
         return known
+
+    def _split_knowledge(self, condition: Expression, known: Known) -> dict[bool, Known]:
+        """Return `_assume` for both values, with one visit of each operand."""
+        match condition:
+            case Unary("not", operand):
+                return {not k: v for k, v in self._split_knowledge(operand, known).items()}
+            case Binary("and" | "or" as operator, left, right):
+                decides, first = operator == "or", self._split_knowledge(left, known)
+                second = self._split_knowledge(right, first[not decides])
+                return second | {decides: self._join(first[decides], second[decides])}
+        return {is_true: self._assume(condition, is_true, known) for is_true in (False, True)}
 
     def _restrict(self, expression: Expression, values: ValueSet, known: Known) -> Known:
         if known is None:

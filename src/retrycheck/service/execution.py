@@ -2,11 +2,13 @@
 
 A run that was computing when its planner failed is executed again on a planner of its own, where it
 harms no other run. A run that was only waiting is isolated later. If a run keeps failing, or keeps
-losing its server, its report lists every obligation as unknown.
+losing its server, its report lists every obligation as unknown. So does that of a run whose planner
+ignores its deadline or its cancellation.
 Only a model that is damaged or cannot be loaded ends as `failed`, without a report.
 """
 
 import asyncio
+import logging
 import secrets
 import time
 from collections.abc import Callable, Mapping
@@ -20,6 +22,7 @@ from retrycheck.pipeline.outages import OutageTimer
 from retrycheck.pipeline.phases import PhaseTimer
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.planner.handle import Planner
+from retrycheck.service.planner.limits import OVERDUE_FACTOR, compute_stall_limit
 from retrycheck.service.planner.messages import (
     CheckProgress,
     ExecuteRun,
@@ -44,6 +47,12 @@ FAILED_CRASH_COUNT = 6
 
 # After repeated takeovers, the new owner still gets time to collect cached results.
 _MIN_REMAINING_SECONDS = 10.0
+# After its first overrun, a run is only loaded.
+_FAILED_OVERRUN_COUNT = 2
+# A planner that still answers may be computing for other runs, so it gets this much more time.
+_SHARED_OVERDUE_FACTOR = 6
+_DEADLINE_POLL_SECONDS = 0.5
+_LOGGER = logging.getLogger(__name__)
 
 
 class RunExecution:
@@ -74,6 +83,8 @@ class RunExecution:
         # Expires to end the use of one planner, or the wait for one.
         self._attempt: asyncio.Timeout | None = None
         self._is_wide = False
+        # How many planners the run has held past its deadline or its cancellation.
+        self._overrun_count = 0
         self._head_manifest = b""
         self._has_peer_servers = has_peer_servers
         self._outages, self._earlier_outage_seconds = outages, outages.measure_seconds()
@@ -208,7 +219,7 @@ class RunExecution:
     async def _execute_attempts(
         self, planners: PlannerPool, options: RunOptions, damaged_digests: frozenset[bytes]
     ) -> Outcome:
-        while True:
+        while self._overrun_count < _FAILED_OVERRUN_COUNT:
             attempt = self._attempt = asyncio.timeout(None)
             try:
                 async with attempt:
@@ -220,6 +231,24 @@ class RunExecution:
                 self._attempt = None
             self._planner, self._run_key = None, secrets.token_hex(16)
             self.timer.start_phase("planner_queue")
+        return Outcome("failed", error="the checker cannot load the model within its deadline")
+
+    async def _enforce_deadline(self, planner: Planner) -> None:
+        """Leave a planner that does not end the run. It is stopped once no run is left on it."""
+        while not self._has_ended():
+            await asyncio.sleep(_DEADLINE_POLL_SECONDS)
+        monitor, limit_seconds = planner.monitor, OVERDUE_FACTOR * compute_stall_limit(self.size)
+        end_seconds = monitor.busy_seconds + _SHARED_OVERDUE_FACTOR * limit_seconds
+        while monitor.stalled_seconds <= limit_seconds and monitor.busy_seconds <= end_seconds:
+            await asyncio.sleep(_DEADLINE_POLL_SECONDS)
+        _LOGGER.warning("a run is overdue", extra={"run_id": self.lease.fence.run_id})
+        self._overrun_count, self.is_transferable = self._overrun_count + 1, False
+        self._restart_attempt(is_wide=False)
+
+    def _has_ended(self) -> bool:
+        outage_seconds = self._outages.measure_seconds() - self._earlier_outage_seconds
+        seconds = time.monotonic() - self._deadline_start_time - outage_seconds
+        return self._is_cancelled or seconds >= self.lease.deadline_seconds
 
     def _restart_attempt(self, is_wide: bool) -> None:
         if self._attempt and not self._attempt.expired():
@@ -229,13 +258,14 @@ class RunExecution:
     async def _execute_on_planner(
         self, planners: PlannerPool, options: RunOptions, damaged_digests: frozenset[bytes]
     ) -> Outcome:
-        is_long = self.lease.deadline_seconds > DEFAULT_DEADLINE_SECONDS
+        is_long = self.lease.deadline_seconds > DEFAULT_DEADLINE_SECONDS and not self._overrun_count
         lease, restart, wait_start_time = self.lease, self._restart_attempt, time.monotonic()
         end_time = self._deadline_start_time + lease.deadline_seconds + self._free_wait_seconds
         call = PlannerCall(
             lease.manifest, self.size, lease.submitter, end_time, restart, self._is_wide
         )
-        is_isolated, may_fork = self._is_isolated(), self._may_use_memos()
+        is_isolated = self._is_isolated() or self._overrun_count > 0
+        may_fork = self._may_use_memos()
         async with planners.use_planner(call, is_isolated, is_long, may_fork) as assignment:
 
             def finish_planning() -> None:
@@ -249,7 +279,11 @@ class RunExecution:
             self.timer.start_phase("planner_call")
             request = self._build_request(options, damaged_digests)
             request = replace(request, may_fork=planners.has_cores_for_forks(assignment.slot))
-            outcome = await assignment.planner.execute_run(request, finish_planning)
+            enforcement = asyncio.create_task(self._enforce_deadline(assignment.planner))
+            try:
+                outcome = await assignment.planner.execute_run(request, finish_planning)
+            finally:
+                enforcement.cancel()
             if outcome.state == "finished" and not assignment.is_planning:
                 assignment.record_results()
             return outcome
@@ -305,4 +339,5 @@ class RunExecution:
             self._outages.measure_seconds(),
             self._is_base(),
             self._may_use_memos(),
+            is_overdue=self._overrun_count > 0,
         )

@@ -38,7 +38,7 @@ from retrycheck.service.planner.channel import CallError
 from retrycheck.service.planner.handle import Planner
 from retrycheck.service.planner.messages import RemoveCopies, ValidateModel
 from retrycheck.service.planner.pool import PlannerPool
-from retrycheck.service.planner.sizes import count_pages
+from retrycheck.service.planner.sizes import compute_size
 from retrycheck.service.planner.slots import PlannerCall
 from retrycheck.service.proposals import Proposal, find_needed_components, select_components
 from retrycheck.service.storage import projects
@@ -359,7 +359,7 @@ class PublicationService:
     async def _call_planner(
         self, files: VerifiedFiles, send_call: Callable[[Planner], Awaitable[_Reply]]
     ) -> _Reply:
-        call = PlannerCall(files.manifest, count_pages(files.manifest))
+        call = PlannerCall(files.manifest, compute_size(files))
         for is_isolated in (False, True):
             with contextlib.suppress(CallError):
                 async with self._planners.use_planner(call, is_isolated) as assignment:

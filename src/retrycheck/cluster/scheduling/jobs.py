@@ -208,6 +208,7 @@ class CheckBatch:
     flow: Flow
     checks: list[CheckJob]
     is_reported: bool = False
+    overrun_tick_count: int = 0
 
 
 @dataclass(slots=True, eq=False)

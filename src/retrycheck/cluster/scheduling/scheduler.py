@@ -26,6 +26,7 @@ from retrycheck.cluster.messages import (
     Notice,
     RunChecks,
     ServerHeartbeat,
+    StopAssignment,
     TasksProgress,
     TasksReport,
     TasksSearched,
@@ -57,6 +58,8 @@ _BACKLOG_CHECKS_PER_WORKER = 8
 _CLAIMED_CHECK_COUNT = 32
 # A server that has needed a long slot for this long, and holds none, asks one worker for its slot.
 _STARVATION_TICKS = 5
+# A check that has outlasted its time slice by this much no longer counts as short work.
+_BLOCKING_TICKS = 3
 
 
 class Scheduler:
@@ -128,7 +131,7 @@ class Scheduler:
         if worker is None:
             return
         self._lost_workers_total += not (worker.is_draining and worker.is_idle)
-        # A task is not suspected if its worker drained, or ran a check that already is.
+        # A task is not suspected if its worker drained, or ran a suspected or abandoned check.
         is_explained = worker.is_draining
         self.slots.remove_worker(worker)
         self._instructions.append(DisconnectWorker(worker_id, reason))
@@ -136,7 +139,7 @@ class Scheduler:
         self._claims.pop(worker, None)
         assignment_ids = [*worker.short_flows, worker.long_assignment_id or 0]
         for batch in filter(None, map(self._batches.get, assignment_ids)):
-            is_explained |= any(check.loss_count for check in batch.checks)
+            is_explained |= any(check.loss_count or not check.flows for check in batch.checks)
             self._handle_lost_batch(batch)
         for task_batch in filter(None, map(self.searches.batches.get, assignment_ids)):
             self._retried_tasks_total += 1
@@ -178,6 +181,7 @@ class Scheduler:
         while self._delayed_checks:
             self._queue_again(self._delayed_checks.pop())
         self.searches.handle_tick()
+        self._supervise_long_batches()
         self._detect_starvation()
         self._busy_worker_seconds_total += HEARTBEAT_SECONDS * self._count_busy_workers()
         timeout_ticks = self._settings.worker_timeout_ticks
@@ -234,6 +238,18 @@ class Scheduler:
             slow_machines_total=self.incident_counts["slow_machine"],
             overdue_checkpoints_total=self.incident_counts["overdue_checkpoint"],
         )
+
+    def _supervise_long_batches(self) -> None:
+        """Rules ignore a check's budget. Others may then overtake it, and its worker may end it."""
+        for batch in self._batches.values():
+            batch.overrun_tick_count += batch.is_reported
+            if batch.overrun_tick_count and not any(check.flows for check in batch.checks):
+                self.slots.send_message(batch.worker, StopAssignment(batch.assignment_id))
+        self.slots.blocked_workers = [
+            batch.worker
+            for batch in self._batches.values()
+            if batch.overrun_tick_count >= _BLOCKING_TICKS
+        ]
 
     def _count_busy_workers(self) -> int:
         return sum(not worker.is_idle for worker in self.slots.workers.values())

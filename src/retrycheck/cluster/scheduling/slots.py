@@ -70,6 +70,8 @@ class SlotTable:
         self._short_on_busy_core = _WorkerSet()
         # The workers with one short assignment, by its flow. Their second short slot is free.
         self._overtakable: dict[Flow, _WorkerSet] = {}
+        # Those whose short assignment was long overdue at the last tick.
+        self.blocked_workers: list[Worker] = []
         self._long_unreserved = _WorkerSet()
         self._long_reserved = _WorkerSet()
 
@@ -130,7 +132,15 @@ class SlotTable:
             return preferred if preferred in members else next(iter(members))
         usage = self.short_usage
         other = max(self._overtakable, key=usage.compute_flow_cost, default=flow)
-        return next(iter(self._overtakable[other])) if usage.may_overtake(flow, other) else None
+        if usage.may_overtake(flow, other):
+            return next(iter(self._overtakable[other]))
+        return next((w for w in self.blocked_workers if self._is_held_by_other(w, flow)), None)
+
+    def _is_held_by_other(self, worker: Worker, flow: Flow) -> bool:
+        return any(
+            other is not flow and worker in self._overtakable.get(other, ())
+            for other in worker.short_flows.values()
+        )
 
     def take_short_slot(self, worker: Worker, flow: Flow) -> int:
         """Occupy a free short slot, and return the new assignment identifier."""

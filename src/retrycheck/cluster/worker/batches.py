@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 import os
 import sys
 import threading
@@ -39,6 +40,8 @@ from retrycheck.slices.results import CheckTask
 from retrycheck.slices.searches import ScenarioSearch
 
 _NICENESS_INCREMENT = 5
+# An exit also costs the work of the other slots, so a stopped item gets this long to end.
+_STOP_CPU_SECONDS = 10.0
 _TASK_DECODER = msgspec.msgpack.Decoder(CheckTask)
 _SEARCH_DECODER = msgspec.msgpack.Decoder(ScenarioSearch)
 _LOGGER = logging.getLogger(__name__)
@@ -95,7 +98,9 @@ class BatchRunner:
         self._engines = LRUCache[bytes, SearchEngine](LOWERED_SEARCH_COUNT)
         self._running_engine: SearchEngine | None = None
 
-    async def run_checks(self, message: RunChecks, send: Callable[[BatchReport], None]) -> None:
+    async def run_checks(
+        self, message: RunChecks, stop_event: threading.Event, send: Callable[[BatchReport], None]
+    ) -> None:
         """Send one report at the end of the time slice, and another if a check was running."""
 
         def send_report(start_time: float) -> int:
@@ -111,7 +116,7 @@ class BatchRunner:
         await asyncio.wait([execution], timeout=message.slice_seconds)
         if send_report(start_time):
             start_time = time.monotonic()
-            await self._wait_for_thread(execution, message.check_seconds)
+            await self._wait_for_thread(execution, message.check_seconds, stop_event)
             send_report(start_time)
 
     async def search_tasks(
@@ -127,21 +132,29 @@ class BatchRunner:
                 send(TasksProgress(message.assignment_id, engine.running_state_count))
 
         search = asyncio.wrap_future(self._thread.submit(self._search_tasks, message, stop_event))
-        await self._wait_for_thread(search, message.seconds, send_progress)
+        await self._wait_for_thread(search, message.seconds, stop_event, send_progress)
         send(TasksReport(message.assignment_id, search.result()))
 
     async def _wait_for_thread(
         self,
         future: asyncio.Future[Any],
         budget_seconds: float,
+        stop_event: threading.Event,
         handle_tick: Callable[[], None] = lambda: None,
     ) -> None:
-        """Exit if the thread hangs: it cannot be killed. A pause counts as one interval."""
-        waited_seconds = 0.0
+        """Exit if the thread hangs or ignores `stop_event`: it cannot be killed.
+
+        A pause counts as one interval.
+        """
+        waited_seconds, stop_cpu_seconds = 0.0, math.inf
         while not (await asyncio.wait([future], timeout=HEARTBEAT_SECONDS))[0]:
             handle_tick()
             waited_seconds += HEARTBEAT_SECONDS
-            if waited_seconds > budget_seconds + self._overrun_seconds:
+            # The test of a `PausingStopEvent` would pause the event loop.
+            if threading.Event.is_set(stop_event):
+                stop_cpu_seconds = min(stop_cpu_seconds, time.process_time())
+            is_abandoned = time.process_time() - stop_cpu_seconds > _STOP_CPU_SECONDS
+            if is_abandoned or waited_seconds > budget_seconds + self._overrun_seconds:
                 _LOGGER.error("exiting: a task has run for %d seconds", waited_seconds)
                 os._exit(os.EX_SOFTWARE)
 

@@ -24,6 +24,8 @@ from retrycheck.cluster.worker.session import WorkerResources
 _SHORT_SLOT_BYTES = 128 * 2**20
 # Each system call of the event loop can wait this long for a thread that runs Python code.
 _THREAD_SWITCH_SECONDS = 0.001
+# The servers have given the worker up long before.
+_WATCHDOG_CPU_SECONDS = 60.0
 
 
 async def run_worker(settings: WorkerSettings, program: WorkerProgram) -> None:
@@ -56,8 +58,17 @@ async def run_worker(settings: WorkerSettings, program: WorkerProgram) -> None:
     )
     termination = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, termination.set)
+    watchdog = asyncio.create_task(_reset_watchdog_forever())
     await links.serve_servers(termination)
+    watchdog.cancel()
     await listener.close()
+
+
+async def _reset_watchdog_forever() -> None:
+    """Have the system end this process if native code keeps its event loop from running."""
+    while True:
+        signal.setitimer(signal.ITIMER_VIRTUAL, _WATCHDOG_CPU_SECONDS)
+        await asyncio.sleep(1)
 
 
 def _prepare_peer_address(settings: WorkerSettings) -> str:

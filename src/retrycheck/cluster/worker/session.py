@@ -115,7 +115,8 @@ class Session:
 
     def _handle_message(self, message: ServerMessage) -> None:
         match message:
-            case RunChecks():
+            case RunChecks(assignment_id):
+                self._stop_events[assignment_id] = threading.Event()
                 self._start_task(self._run_checks(message))
             case SearchTasks():
                 self._start_search(message)
@@ -147,8 +148,12 @@ class Session:
             self._short_runners.put_nowait(runner)
 
     async def _run_checks(self, message: RunChecks) -> None:
-        async with self._occupy_short_slot() as runner:
-            await runner.run_checks(message, self._connection.send_message)
+        stop_event = self._stop_events[message.assignment_id]
+        try:
+            async with self._occupy_short_slot() as runner:
+                await runner.run_checks(message, stop_event, self._connection.send_message)
+        finally:
+            del self._stop_events[message.assignment_id]
 
     def _start_search(self, message: SearchTasks) -> None:
         assignment_id, resources = message.assignment_id, self._resources

@@ -1,6 +1,7 @@
 """Forks the worker processes of one node, and restarts those that die."""
 
 import asyncio
+import contextlib
 import dataclasses
 import functools
 import gc
@@ -13,12 +14,17 @@ import time
 from pathlib import Path
 from typing import NoReturn
 
+import psutil
+
 from retrycheck.cluster.processes import POLL_SECONDS, SupervisedProcess, stop_processes
 from retrycheck.cluster.worker.process import run_worker
 from retrycheck.cluster.worker.program import WorkerProgram, WorkerSettings
 from retrycheck.cluster.worker.session import SERVER_LOGGER
+from retrycheck.orphans import set_parent_death_signal
 
 _KILL_DELAY_SECONDS = 2.0
+_MEMORY_INTERVAL_SECONDS = 1.0
+_MEMORY_MARGIN_BYTES = 2 * 2**30
 _STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT)
 _LOGGER = logging.getLogger(__name__)
 
@@ -48,6 +54,7 @@ class Supervisor:
         ]
         self._written_pids: list[int] | None = None
         self._is_stopping = False
+        self._next_measurement_time = 0.0
         # Only the supervisor holds the write end, so its death makes the read end readable.
         self._lifetime_reader, self._lifetime_writer = os.pipe()
 
@@ -62,10 +69,25 @@ class Supervisor:
                 if not self._is_stopping:
                     process.keep_running()
             self._write_pid_file()
+            self._enforce_memory_limit()
             time.sleep(POLL_SECONDS)
         drain_seconds = self._settings.drain_seconds + _KILL_DELAY_SECONDS
         stop_processes(self._processes, drain_seconds if self._is_stopping else 0)
         self._write_pid_file()
+
+    def _enforce_memory_limit(self) -> None:
+        """Only the kernel counts its memory. The solver, the rules and the interpreter do not."""
+        if time.monotonic() < self._next_measurement_time:
+            return
+        self._next_measurement_time = time.monotonic() + _MEMORY_INTERVAL_SECONDS
+        limit_bytes = self._settings.memory_bytes + _MEMORY_MARGIN_BYTES
+        for pid in filter(None, (process.pid for process in self._processes)):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                usage = psutil.Process(pid).memory_info()
+                if (byte_count := usage.rss - getattr(usage, "shared", 0)) > limit_bytes:
+                    message = "worker %d uses %d bytes, over its limit of %d"
+                    _LOGGER.error(message, pid, byte_count, limit_bytes)
+                    os.kill(pid, signal.SIGKILL)
 
     def _request_stop(self, *_: object) -> None:
         self._is_stopping = True
@@ -81,6 +103,7 @@ class Supervisor:
     def _run_process(self, index: int) -> NoReturn:
         try:
             os.close(self._lifetime_writer)
+            set_parent_death_signal()
             threading.Thread(target=self._exit_with_supervisor, daemon=True).start()
             signal.signal(signal.SIGINT, signal.SIG_IGN)
             signal.signal(signal.SIGTERM, signal.SIG_DFL)

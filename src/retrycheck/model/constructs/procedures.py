@@ -10,6 +10,7 @@ from retrycheck.model.compiler.frames import build_frame
 from retrycheck.model.compiler.scopes import Definition
 from retrycheck.model.constructs.procedure_declarations import Procedure
 from retrycheck.model.expressions import Binding, is_stable
+from retrycheck.model.limits import MAX_KEY_PARTS
 from retrycheck.model.steps import Let, Step
 from retrycheck.model.syntax.nodes import Node, SequenceNode
 from retrycheck.model.syntax.reader import quote_text
@@ -96,7 +97,11 @@ def _bind_argument(
             _bind_argument(blocks, location, f"{core_name}#{number}", item, steps)
             for number, item in enumerate(node.items, 1)
         ]
-        return Definition("key", parts=tuple(p for item in items for p in item.parts or (item,)))
+        parts = tuple(part for item in items for part in item.parts or (item,))
+        if len(parts) > MAX_KEY_PARTS:
+            message = f"this key has more than {MAX_KEY_PARTS} parts, nested lists included"
+            blocks.reader.report(node, "limit-exceeded", message, "pass each value once")
+        return Definition("key", parts=parts[:1] if len(parts) > MAX_KEY_PARTS else parts)
     if (key := blocks.scope.find_key(node)) is not None:
         return key
     term = blocks.parser.compile_value(node)

@@ -20,6 +20,7 @@ from retrycheck.pipeline.events import wait_for_event
 from retrycheck.service.planner.backend import PlannerBackend
 from retrycheck.service.planner.channel import CallError, Channel, DisconnectedError, open_channel
 from retrycheck.service.planner.checks import CheckNotification, CheckRelay
+from retrycheck.service.planner.limits import OVERDUE_FACTOR, PlannerLimits, compute_limits
 from retrycheck.service.planner.messages import (
     CancelRun,
     CheckProgress,
@@ -38,17 +39,13 @@ from retrycheck.service.planner.messages import (
     WaitForSnapshot,
 )
 from retrycheck.service.planner.sockets import PlannerSockets
+from retrycheck.service.process_monitor import WATCH_INTERVAL_SECONDS, ProcessMonitor
 from retrycheck.service.storage.leases import Outcome
 
 _PROCESS_MODULE = "retrycheck.service.planner.process"
 _POLL_INTERVAL_SECONDS = 0.1
 # Loading the largest permitted model from a cold start takes less than this.
 _HANG_TIMEOUT_SECONDS = 600.0
-# A planner that neither answers nor uses the CPU during this many intervals is paused or blocked.
-_BLOCKED_INTERVAL_COUNT = 10
-# A signal has stopped it, so it is not merely slow, and none of its runs is the cause.
-_STOPPED_INTERVAL_COUNT = 2
-_WATCH_INTERVAL_SECONDS = 1.0
 _NICENESS_INCREMENT = 4
 _REQUEST_DECODER = msgspec.msgpack.Decoder(ServerRequest)
 _NOTIFICATION_DECODER = msgspec.msgpack.Decoder(RunPlanned | CheckNotification)
@@ -72,12 +69,13 @@ class Planner:
         backend: PlannerBackend,
     ) -> None:
         self.progress: dict[str, CheckProgress] = {}
+        self.monitor = ProcessMonitor(process)
+        self.get_limits: Callable[[], PlannerLimits] = compute_limits
         self._process = process
         self._sockets = sockets
         self._channel = channel
         self._backend = backend
         self._has_work = asyncio.Event()
-        self._was_stopped = False
         self._fork_lock = asyncio.Lock()
         self._poll_start_time: float | None = None
         self._planning_callbacks: dict[str, Callable[[], None]] = {}
@@ -87,7 +85,7 @@ class Planner:
         )
         self._serving.add_done_callback(self._finish_serving)
         self._polling = asyncio.create_task(self._poll_progress())
-        self._watching = asyncio.create_task(self._kill_when_blocked())
+        self._watching = asyncio.create_task(self._enforce_limits())
 
     @property
     def is_alive(self) -> bool:
@@ -106,9 +104,7 @@ class Planner:
         return len(self.progress) - self._relay.count_streams()
 
     def get_memory_bytes(self) -> int:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            return int(self._process.memory_info().rss)
-        return 0
+        return self.monitor.get_memory_bytes()
 
     def measure_private_bytes(self) -> int:
         """Return the memory that no fork shares. This takes about 10 ms for each GiB."""
@@ -131,7 +127,7 @@ class Planner:
         try:
             return await self._channel.call(run, Outcome)
         except DisconnectedError as error:
-            if self._was_stopped or self.progress[run.run_key].running_count > 0:
+            if self.monitor.was_stopped or self.progress[run.run_key].running_count > 0:
                 raise InterruptionError(str(error)) from error
             raise
         finally:
@@ -146,7 +142,7 @@ class Planner:
             await self._channel.call(request, object)
 
     async def preload_model(self, request: PreloadModel) -> None:
-        """This has no timeout, since it can take long. The process still answers the polls."""
+        """The caller sets the timeout. The process still answers the polls."""
         await self._channel.call(request, object)
 
     async def has_snapshot(self, model: PreloadModel) -> bool:
@@ -205,7 +201,7 @@ class Planner:
         self._watching.cancel()
         self._serving.cancel()
         self._channel.close()
-        self._sockets.descriptor_socket.close()
+        self._sockets.close_side_sockets()
         self._kill_process()
 
     def _finish_serving(self, serving: asyncio.Task[None]) -> None:
@@ -238,26 +234,23 @@ class Planner:
         with contextlib.suppress(psutil.NoSuchProcess):
             self._process.kill()
 
-    async def _kill_when_blocked(self) -> None:
-        """Count intervals instead of seconds, so that a pause of the server is no timeout."""
-        interval_count, stopped_count, cpu_seconds = 0, 0, 0.0
-        while interval_count < _BLOCKED_INTERVAL_COUNT and not self._was_stopped:
-            await asyncio.sleep(_WATCH_INTERVAL_SECONDS)
-            is_stalled = self.get_stalled_seconds() >= _WATCH_INTERVAL_SECONDS
-            previous_seconds = cpu_seconds
-            cpu_seconds = _measure_cpu_seconds(self._process) if is_stalled else -1.0
-            interval_count = interval_count + 1 if cpu_seconds == previous_seconds >= 0 else 0
-            with contextlib.suppress(psutil.NoSuchProcess):
-                is_stopped = is_stalled and self._process.status() == psutil.STATUS_STOPPED
-                stopped_count = stopped_count + 1 if is_stopped else 0
-                self._was_stopped = stopped_count >= _STOPPED_INTERVAL_COUNT
-        _LOGGER.error("planner %d is paused or blocked", self._process.pid)
+    async def _enforce_limits(self) -> None:
+        """A run has its own deadline. Any other computation ends with the process."""
+        fault = None
+        while fault is None:
+            await asyncio.sleep(WATCH_INTERVAL_SECONDS)
+            limits = self.get_limits()
+            fault = self.monitor.find_fault(self.get_stalled_seconds(), limits.memory_bytes)
+            seconds = self.monitor.stalled_seconds
+            if not self.progress and seconds > OVERDUE_FACTOR * limits.stall_seconds:
+                fault = f"has computed for {seconds:.0f} s without a run"
+        _LOGGER.error("planner %d %s", self._process.pid, fault)
         self._kill_process()
 
     async def _poll_progress(self) -> None:
         while True:
             # An idle planner is polled too, since a publication may wait for it.
-            await wait_for_event(self._has_work, _WATCH_INTERVAL_SECONDS)
+            await wait_for_event(self._has_work, WATCH_INTERVAL_SECONDS)
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
             if not self.progress:
                 self._has_work.clear()
@@ -274,15 +267,6 @@ class Planner:
 def _discard_planner(forking: asyncio.Task[Planner]) -> None:
     if not (forking.cancelled() or forking.exception()):
         forking.result().close()
-
-
-def _measure_cpu_seconds(process: psutil.Process) -> float:
-    """Include the children: a planner waits while its forks parse a large model."""
-    seconds = 0.0
-    with contextlib.suppress(psutil.NoSuchProcess):
-        for member in (process, *process.children()):
-            seconds += sum(member.cpu_times()[:2])
-    return seconds
 
 
 async def start_planner(backend: PlannerBackend) -> Planner:

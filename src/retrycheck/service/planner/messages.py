@@ -21,6 +21,7 @@ class ExecuteRun(Request, frozen=True):
     With `ownership`, a component that declares something for another makes the run invalid.
     `head_manifest` is that of the run's base, which it would replace. Later runs are likely to be
     edits of one that `is_base`. If it `may_fork`, long computations use further cores.
+    A run that `is_overdue` has held a planner past its end, and is only loaded, for its report.
     """
 
     run_key: str
@@ -42,6 +43,7 @@ class ExecuteRun(Request, frozen=True):
     is_base: bool = False
     may_use_snapshot: bool = True
     may_fork: bool = True
+    is_overdue: bool = False
 
 
 class PreloadModel(Request, frozen=True):

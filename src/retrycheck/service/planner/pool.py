@@ -2,12 +2,14 @@
 
 A planner plans one run at a time. One whose run turns out to be a wide edit leaves the pool with
 that run, and its other runs start again. Where that is impossible, a call may share a planner with
-the long planning of other submitters, so nobody can hold them all.
+the long planning of other submitters, so nobody can hold them all. A planner that has stopped
+answering leaves the pool in any case.
 """
 
 import asyncio
 import contextlib
 import itertools
+import logging
 import time
 from collections.abc import AsyncIterator
 
@@ -22,6 +24,7 @@ _WIDE_RUNS_PER_PLANNER = 2
 # Beyond this size, forks for the lints of an edit cost more time and memory than they save.
 _MAX_FORKED_BYTES = 2 * 2**30
 _POLL_SECONDS = 0.05
+_LOGGER = logging.getLogger(__name__)
 
 
 class PlannerPool:
@@ -121,7 +124,9 @@ class PlannerPool:
         for future, call in list(self._waiters.items()):
             suitable = [s for s in slots if not is_cold(s.assigned_size, call.size)]
             # Otherwise a fork of the template is about to join.
-            if not suitable and is_cold(self.supply.get_template_size(), call.size):
+            if is_cold(self.supply.get_template_size(), call.size) and all(
+                slot.is_loading_other_model(call) for slot in suitable
+            ):
                 suitable = slots
             free = [slot for slot in suitable if slot.can_start_call(call)]
             if self._count_planning_slots() >= self.planner_count:
@@ -169,6 +174,21 @@ class PlannerPool:
             else:
                 self.supply.stop_slot(slot, is_graceful=False)
 
+    def _separate_stalled_planners(self) -> None:
+        """Replace each, and end it with its last run. A run stays only as the one suspect."""
+        for slot in [slot for slot in self.supply.slots if slot.is_stalled]:
+            _LOGGER.warning("a planner is stalled, and leaves the pool")
+            self.supply.remove_slot(slot)
+            self.supply.stop_slot(slot, is_graceful=False)
+            slot.planner.lower_priority()
+            suspects = slot.planning or list(slot.assignments)
+            for assignment in list(slot.assignments):
+                call, is_suspect = assignment.call, assignment in suspects
+                if call.restart and not (
+                    suspects == [assignment] and self._wide_runs.try_acquire(call)
+                ):
+                    call.restart(is_suspect)
+
     def _is_wide(self, assignment: Assignment) -> bool:
         """A run of another model than the template's must stay, for the memos that it leaves."""
         slot, call, base = assignment.slot, assignment.call, self.supply.base
@@ -202,6 +222,7 @@ class PlannerPool:
     async def _resume_stalled_planners(self) -> None:
         self._wide_runs.follow_memory()
         self._large_isolated_runs.follow_memory()
+        self._separate_stalled_planners()
         self._assign_planners()
         # One call at a time, so that none waits for a semaphore after the load has ended.
         has_slot = not (self._isolation_slots.locked() or self._long_isolation_slots.locked())

@@ -9,6 +9,7 @@ import sys
 
 import msgspec
 
+from retrycheck.orphans import set_peer_death_signal
 from retrycheck.service.child_processes import reap_children
 from retrycheck.service.logs import configure_logging
 from retrycheck.service.planner.channel import open_channel
@@ -25,6 +26,7 @@ def _run_planner(sockets: PlannerSockets) -> None:
     loop = asyncio.SelectorEventLoop(selectors.PollSelector())
     memory = PlannerMemory()
     while True:
+        set_peer_death_signal(sockets.lifetime_socket)
         session = PlannerSession(
             loop.run_until_complete(open_channel(sockets.channel_socket)), memory
         )
@@ -33,7 +35,7 @@ def _run_planner(sockets: PlannerSockets) -> None:
         # This is the fork. Before its loop runs again, it abandons its parent's socket and runs.
         serving.cancel()
         session.channel.close()
-        sockets.descriptor_socket.close()
+        sockets.close_side_sockets()
         memory.pipeline.forget_executions()
         memory.snapshots.forget_tasks()
         sockets = fork_sockets

@@ -8,7 +8,7 @@ import contextlib
 from retrycheck.service.errors import RequestError
 from retrycheck.service.planner.snapshots import MIN_MODEL_BYTES
 from retrycheck.service.storage.blobs import DIGEST_BYTES, split_digests
-from retrycheck.service.storage.manifests import ManifestIndex
+from retrycheck.service.storage.manifests import ManifestIndex, VerifiedFiles
 from retrycheck.service.storage.transactions import DamagedDataError, StoreError
 
 SMALL_PAGE_COUNT = 7
@@ -29,10 +29,13 @@ async def measure_size(manifests: ManifestIndex, manifest: bytes) -> int:
         return size
     # The planner that reads the files reports any damage.
     with contextlib.suppress(RequestError, StoreError, DamagedDataError):
-        pages = (await manifests.read_files(manifest)).pages.values()
-        if sum(page.byte_count for page in pages) >= MIN_MODEL_BYTES:
-            return SMALL_PAGE_COUNT + 1
+        return compute_size(await manifests.read_files(manifest))
     return 0
+
+
+def compute_size(files: VerifiedFiles) -> int:
+    is_large = sum(page.byte_count for page in files.pages.values()) >= MIN_MODEL_BYTES
+    return count_pages(files.manifest) or (SMALL_PAGE_COUNT + 1 if is_large else 0)
 
 
 def is_cold(loaded_size: int, size: int) -> bool:

@@ -7,7 +7,8 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from retrycheck.service.planner.handle import Planner
-from retrycheck.service.planner.sizes import is_cold
+from retrycheck.service.planner.limits import PlannerLimits, compute_limits
+from retrycheck.service.planner.sizes import is_cold, is_edit_of
 
 # A call that has planned for this long is wide, or else takes turns with other submitters' calls.
 EXCLUSIVE_SECONDS = 2.0
@@ -20,6 +21,8 @@ LONG_RUN_FACTOR = 5
 # A planner that has not answered for this long is evaluating or rendering a wide edit.
 _STALL_SECONDS = 0.25
 _LARGE_RUN_CHECK_COUNT = 200
+# Models of few files share no page with their edits, so these wait for a cold load at first.
+_UNRELATED_LOAD_SECONDS = 20.0
 
 
 class PlannerCall(NamedTuple):
@@ -53,6 +56,20 @@ class Slot:
     last_manifest: bytes = b""
     planned_seconds: float = 0.0
 
+    def __post_init__(self) -> None:
+        self.planner.get_limits = self.compute_limits
+
+    def compute_limits(self) -> PlannerLimits:
+        size = max((each.call.size for each in self.assignments), default=self.assigned_size)
+        is_loading = is_cold(self.warm_size, self.assigned_size)
+        return compute_limits(size, self.warm_memory_bytes, is_loading)
+
+    @property
+    def is_stalled(self) -> bool:
+        """Whether one step has held the planner for longer than any of its calls should."""
+        seconds = self.planner.monitor.stalled_seconds
+        return seconds > _STALL_SECONDS and seconds > self.compute_limits().stall_seconds
+
     @property
     def planning(self) -> list["Assignment"]:
         return [each for each in self.assignments if each.is_planning]
@@ -74,6 +91,14 @@ class Slot:
     @property
     def is_loading_cold(self) -> bool:
         return any(is_cold(self.warm_size, each.call.size) for each in self.planning)
+
+    def is_loading_other_model(self, call: PlannerCall) -> bool:
+        """Whether a long cold load holds the planner, from which `call` may gain nothing."""
+        return self.is_loading_cold and all(
+            time.monotonic() - each.start_time > _UNRELATED_LOAD_SECONDS
+            and not is_edit_of(call.manifest, each.call.manifest)
+            for each in self.planning
+        )
 
     def can_start_call(self, call: PlannerCall) -> bool:
         """A run whose deadline has passed plans only briefly, so it may join any submitter."""

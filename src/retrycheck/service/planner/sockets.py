@@ -5,14 +5,18 @@ from typing import NamedTuple, Self
 
 
 class PlannerSockets(NamedTuple):
-    """One end. `descriptor_socket` carries only the sockets for the forks of the planner."""
+    """One end. `descriptor_socket` carries only the sockets for the forks of the planner.
+
+    `lifetime_socket` carries nothing. The planner is killed when the server's end closes.
+    """
 
     channel_socket: socket.socket
     descriptor_socket: socket.socket
+    lifetime_socket: socket.socket
 
     @classmethod
     def create_pair(cls) -> tuple[Self, Self]:
-        first, second = zip(socket.socketpair(), socket.socketpair(), strict=True)
+        first, second = zip(*(socket.socketpair() for _ in cls._fields), strict=True)
         return cls(*first), cls(*second)
 
     @classmethod
@@ -28,6 +32,11 @@ class PlannerSockets(NamedTuple):
     def receive_sockets(self) -> Self:
         _, descriptors, _, _ = socket.recv_fds(self.descriptor_socket, 1, len(self))
         return self.from_descriptors(descriptors)
+
+    def close_side_sockets(self) -> None:
+        """A `Channel` closes `channel_socket` itself."""
+        self.descriptor_socket.close()
+        self.lifetime_socket.close()
 
     def close(self) -> None:
         for member in self:

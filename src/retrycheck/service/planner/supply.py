@@ -22,9 +22,11 @@ from retrycheck.memory import measure_free_bytes, measure_free_fraction
 from retrycheck.service.planner.backend import PlannerBackend
 from retrycheck.service.planner.channel import CallError
 from retrycheck.service.planner.handle import Planner, start_planner
+from retrycheck.service.planner.limits import compute_stall_limit
 from retrycheck.service.planner.messages import PreloadModel
 from retrycheck.service.planner.sizes import is_cold, is_edit_of
 from retrycheck.service.planner.slots import Assignment, PlannerCall, Slot
+from retrycheck.service.process_monitor import WATCH_INTERVAL_SECONDS
 from retrycheck.service.storage.runs import StoredModel
 from retrycheck.service.tasks import TaskSet
 
@@ -50,6 +52,8 @@ _MIN_TEMPLATE_PAUSE_SECONDS = 5.0
 _MIN_PROMOTED_SECONDS = 20.0
 _MAX_PROCESSES_PER_PLANNER = 3
 _MIN_FREE_FRACTION_TO_GROW = 0.3
+# A preload may compute for this multiple of the limit on one step.
+_PRELOAD_FACTOR = 10
 _POLL_SECONDS = 0.05
 _LOGGER = logging.getLogger(__name__)
 
@@ -111,6 +115,10 @@ class PlannerSupply:
         slots = filter(None, (*self.slots, self.template))
         return bool(self.slots) and all(is_cold(slot.assigned_size, size) for slot in slots)
 
+    def _needs_warm_planner(self, size: int) -> bool:
+        slots = filter(None, (*self.slots, self.template))
+        return all(is_cold(slot.warm_size, size) for slot in slots)
+
     async def rewind_planner(self, planner: Planner, manifest: bytes) -> None:
         """If `planner` is idle after a run of `manifest`, load the base, which the next one shares.
 
@@ -163,13 +171,30 @@ class PlannerSupply:
         call = PlannerCall(model.manifest, size)
         with contextlib.closing(Assignment(slot, call, self._report_free)) as assignment:
             try:
-                await slot.planner.preload_model(_build_preload(model))
+                await self._supervise_preload(slot, model, size)
             except CallError:
                 # A planner that was warm has more likely been killed than crashed by its model.
                 self._failed_manifest = self._failed_manifest if slot.warm_size else model.manifest
                 return False
             assignment.record_results()
             return True
+
+    async def _supervise_preload(self, slot: Slot, model: StoredModel, size: int) -> None:
+        """End the planner at the deadline, or once runs have made another warm before this one."""
+        monitor, is_first = slot.planner.monitor, self._needs_warm_planner(size)
+        end_seconds = monitor.busy_seconds + _PRELOAD_FACTOR * compute_stall_limit(size)
+        preload = asyncio.ensure_future(slot.planner.preload_model(_build_preload(model)))
+        try:
+            while not (await asyncio.wait([preload], timeout=WATCH_INTERVAL_SECONDS))[0]:
+                is_overtaken = is_first and not self._needs_warm_planner(size)
+                if monitor.busy_seconds > end_seconds or (
+                    is_overtaken and len(slot.assignments) == 1
+                ):
+                    _LOGGER.warning("ending a preload that is overdue or no longer needed")
+                    slot.planner.close()
+            await preload
+        finally:
+            preload.cancel()
 
     async def _advance_template(self, template: Slot, model: StoredModel, size: int) -> None:
         """Let a successor load `model`, so that the template can be forked meanwhile.

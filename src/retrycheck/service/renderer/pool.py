@@ -2,17 +2,22 @@
 
 import asyncio
 import contextlib
+import logging
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from http import HTTPStatus
 
 import msgspec
+import psutil
 from cachetools import LRUCache, TTLCache
 
+from retrycheck.memory import get_memory_limit
 from retrycheck.service.errors import RequestError
-from retrycheck.service.planner.channel import CallError, Channel, open_channel
+from retrycheck.service.planner.channel import CallError, Channel, DisconnectedError, open_channel
+from retrycheck.service.process_monitor import WATCH_INTERVAL_SECONDS, ProcessMonitor
 from retrycheck.service.renderer.messages import (
     ListChunks,
     PreloadReport,
@@ -28,6 +33,11 @@ from retrycheck.service.tasks import TaskSet
 _PROCESS_MODULE = "retrycheck.service.renderer.process"
 # Comparing two unrelated reports of the largest model takes less than this.
 _HANG_TIMEOUT_SECONDS = 300.0
+# A renderer whose call takes longer is replaced, so that no comparison holds those of other runs.
+_POOLED_CALL_SECONDS = 15.0
+_DETACHED_FACTOR = 2
+_MIN_MEMORY_LIMIT_BYTES = 4 * 2**30
+_MEMORY_FRACTION = 1 / 8
 _MAX_QUEUED_COUNT = 512
 # A client asks again for a comparison that outlasted its request, and gets the same one.
 _RESULT_SECONDS = 30.0
@@ -36,18 +46,38 @@ _MIN_PRELOADED_BYTES = 2**18
 _PRELOADED_PAGE_COUNT = 4096
 _PRELOADED_RUN_COUNT = 64
 _REQUEST_DECODER = msgspec.msgpack.Decoder(ServerRequest)
+_LOGGER = logging.getLogger(__name__)
 
 
 class _Renderer:
     def __init__(self, tasks: TaskSet) -> None:
-        self.is_rendering = False
+        self.is_rendering = self._is_closed = False
         self._tasks = tasks
         self._channel: Channel | None = None
+        self._call_start_times: list[float] = []
         self._start_lock = asyncio.Lock()
         self._offered_pages: list[Sequence[Page]] = []
 
     async def send_call(self, request: RendererRequest, pages: Sequence[Page]) -> Rendering | None:
-        """Raise `CallError` or `TimeoutError`. The process reads from `pages` what it lacks."""
+        """Raise `CallError` or `TimeoutError`. The process reads from `pages` what it lacks.
+
+        A call whose process ends is sent once more, since it need not be the cause.
+        """
+        with contextlib.suppress(DisconnectedError):
+            return await self._send_call_once(request, pages)
+        return await self._send_call_once(request, pages)
+
+    def close(self) -> None:
+        """End the process, and start no other."""
+        self._is_closed = True
+        if self._channel is not None:
+            self._channel.close()
+
+    async def _send_call_once(
+        self, request: RendererRequest, pages: Sequence[Page]
+    ) -> Rendering | None:
+        if self._is_closed:
+            raise DisconnectedError()
         async with self._start_lock:
             channel = self._channel = self._channel or await self._start_process()
         with self._offer_pages(pages):
@@ -61,27 +91,41 @@ class _Renderer:
     @contextlib.contextmanager
     def _offer_pages(self, pages: Sequence[Page]) -> Iterator[None]:
         self._offered_pages.append(pages)
+        self._call_start_times.append(start_time := time.monotonic())
         try:
             yield
         finally:
             self._offered_pages.remove(pages)
+            self._call_start_times.remove(start_time)
 
     async def _start_process(self) -> Channel:
         server_socket, child_socket = socket.socketpair()
         with child_socket:
             channel, descriptor = await open_channel(server_socket), child_socket.fileno()
             command = [sys.executable, "-P", "-m", _PROCESS_MODULE, str(descriptor)]
-            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=[descriptor])
+            process = psutil.Popen(command, stdin=subprocess.DEVNULL, pass_fds=[descriptor])
         self._tasks.start_task(self._serve_process(channel, process))
         return channel
 
-    async def _serve_process(self, channel: Channel, process: subprocess.Popen[bytes]) -> None:
+    async def _serve_process(self, channel: Channel, process: psutil.Popen) -> None:
+        enforcement = asyncio.create_task(self._enforce_limits(process))
         try:
             await channel.serve_calls(_REQUEST_DECODER, self._handle_request, lambda _: None)
         finally:
+            enforcement.cancel()
             self._channel = None
-            process.kill()
+            _kill_process(process)
             await asyncio.to_thread(process.wait)
+
+    async def _enforce_limits(self, process: psutil.Popen) -> None:
+        monitor, fault = ProcessMonitor(process), None
+        memory_bytes = max(_MIN_MEMORY_LIMIT_BYTES, int(_MEMORY_FRACTION * get_memory_limit()))
+        while fault is None:
+            await asyncio.sleep(WATCH_INTERVAL_SECONDS)
+            now = time.monotonic()
+            fault = monitor.find_fault(now - min(self._call_start_times, default=now), memory_bytes)
+        _LOGGER.error("renderer %d %s", process.pid, fault)
+        _kill_process(process)
 
     async def _handle_request(self, request: ServerRequest) -> object:
         pages = {page.digest: page for pages in self._offered_pages for page in pages}
@@ -95,6 +139,7 @@ class RendererPool:
     def __init__(self, renderer_count: int) -> None:
         self._tasks = TaskSet()
         self._renderers = [_Renderer(self._tasks) for _ in range(renderer_count)]
+        self._detached: dict[_Renderer, None] = {}
         self._free_slots = asyncio.Semaphore(renderer_count)
         # A page takes seconds, so most renderers stay free for gates.
         self._page_slots = asyncio.Semaphore(max(renderer_count // 4, 1))
@@ -174,9 +219,35 @@ class RendererPool:
         async with self._free_slots:
             renderer = next(renderer for renderer in self._renderers if not renderer.is_rendering)
             renderer.is_rendering = True
+            sending = asyncio.ensure_future(renderer.send_call(call, pages))
             try:
-                rendering = await renderer.send_call(call, pages)
+                await asyncio.wait([sending], timeout=_POOLED_CALL_SECONDS)
+            except asyncio.CancelledError:
+                sending.cancel()
+                raise
             finally:
                 renderer.is_rendering = False
+            if not sending.done():
+                self._detach_renderer(renderer, sending)
+        rendering = await sending
         assert rendering is not None
         return rendering
+
+    def _detach_renderer(
+        self, renderer: _Renderer, sending: asyncio.Future[Rendering | None]
+    ) -> None:
+        """Replace `renderer`, which ends with its long call. The oldest such call gives way."""
+        self._renderers[self._renderers.index(renderer)] = _Renderer(self._tasks)
+        self._detached[renderer] = None
+        if len(self._detached) > _DETACHED_FACTOR * len(self._renderers):
+            self._stop_detached(next(iter(self._detached)))
+        sending.add_done_callback(lambda _: self._stop_detached(renderer))
+
+    def _stop_detached(self, renderer: _Renderer) -> None:
+        self._detached.pop(renderer, None)
+        renderer.close()
+
+
+def _kill_process(process: psutil.Popen) -> None:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        process.kill()

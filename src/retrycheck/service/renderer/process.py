@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from retrycheck.orphans import set_parent_death_signal
 from retrycheck.report.reading import prepare_decoders
 from retrycheck.service.logs import configure_logging
 from retrycheck.service.planner.channel import Channel, open_channel
@@ -74,6 +75,7 @@ if __name__ == "__main__":
     # A signal to the whole process group must leave the server time to answer its requests.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    set_parent_death_signal()
     configure_logging("renderer")
     gc.set_threshold(_COLLECTION_THRESHOLD)
     prepare_decoders()

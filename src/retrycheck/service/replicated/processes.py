@@ -7,7 +7,6 @@ when one dies, the other kills all its descendants.
 """
 
 import contextlib
-import ctypes
 import os
 import signal
 import time
@@ -15,9 +14,9 @@ from collections.abc import Iterable
 
 import psutil
 
+from retrycheck.orphans import set_parent_death_signal, set_process_option
 from retrycheck.service.child_processes import reap_children
 
-_PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _POLL_SECONDS = 0.02
 _WATCHDOG_POLL_SECONDS = 0.1
@@ -32,12 +31,12 @@ def fork_supervisor(parent_pid: int | None) -> int | None:
 
     The supervisor gets SIGTERM when the watchdog does, or when its parent is not `parent_pid`.
     """
-    _set_process_option(_PR_SET_CHILD_SUBREAPER, 1)
+    set_process_option(_PR_SET_CHILD_SUBREAPER, 1)
     previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, _STOP_SIGNALS)
     supervisor_pid = os.fork()
     if supervisor_pid == 0:
-        _set_process_option(_PR_SET_CHILD_SUBREAPER, 1)
-        _set_process_option(_PR_SET_PDEATHSIG, WATCHDOG_DEATH_SIGNAL)
+        set_process_option(_PR_SET_CHILD_SUBREAPER, 1)
+        set_parent_death_signal(WATCHDOG_DEATH_SIGNAL)
         signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
         return None
     # The signals stay blocked and pending. `sigtimedwait` returns garbage after a pause in 3.11.
@@ -82,8 +81,3 @@ def kill_processes(processes: Iterable[psutil.Process]) -> None:
         with contextlib.suppress(psutil.NoSuchProcess):
             process.kill()
     time.sleep(_POLL_SECONDS)
-
-
-def _set_process_option(option: int, value: int) -> None:
-    if ctypes.CDLL(None, use_errno=True).prctl(option, ctypes.c_ulong(value), 0, 0, 0) != 0:
-        raise OSError(ctypes.get_errno(), f"prctl({option}, {value}) failed")
