@@ -27,7 +27,7 @@ from retrycheck.search.engine import load_kernel
 
 EMPTY_ASSERTIONS = re.compile(
     r'assert (\w+_count|session\.compared_count|counts\["complete"\]|counts\["scenarios"\] > 0'
-    r"|verdicts != .*|any\(counted.*"
+    r"|verdicts != .*|any\((counted|reduced).*"
     r'|outcomes\["too large"\] < .*|override_indexes.*|any\(compare_model.*|set\(\)\.union.*)'
 )
 DATABASE_BATCH_SIZE = 500

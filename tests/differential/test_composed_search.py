@@ -23,7 +23,7 @@ from retrycheck.search.engine import Reduction
 from retrycheck.semantics.execution import environment
 from retrycheck.slices.engines import SearchBudget
 from retrycheck.slices.results import create_unknown
-from retrycheck.slices.searches import FULL_LIMITS, ScenarioSearch
+from retrycheck.slices.searches import FULL_LIMITS, ScenarioSearch, SearchLimits
 from retrycheck.slices.slices import edit_composition
 from tests.differential.test_kernel import (
     BUDGET,
@@ -41,6 +41,7 @@ from tests.support.search_checks import assert_same_summary
 SELECT = ("sale/*", "psp/*")
 CHECK_SECONDS = 5
 LIST_BUDGET = SearchBudget(seconds=600, memory_bytes=4 << 20)
+PLAIN_LIMITS = SearchLimits(leaf_count=100, state_count=200_000)
 # With more, a search can take minutes.
 MAX_EDITED_OPERATION_COUNT = 3
 REDUCTION_SETS = (*((reduction,) for reduction in Reduction), tuple(Reduction))
@@ -52,22 +53,31 @@ class RecordingExecutor(InlineExecutor):
         return create_unknown("limit", "Not run.")
 
 
-def iter_composed_slices(seeds, has_side_steps=False, has_stock=False):
-    """Yield each slice with at most one fault, so that the plain searches can finish."""
+def iter_composed_slices(seeds, has_side_steps=False, has_stock=False, fault_limit=1):
+    """Yield each slice with at most `fault_limit` faults, so that the plain searches can finish."""
     for seed in seeds:
         executor = RecordingExecutor()
         loaded = load_document(generate_flow_model(seed, has_side_steps, has_stock))
         run_model(loaded, select=SELECT, executor=executor)
         for slice_ in (task.slice for task in executor.tasks if task.slice.composition):
-            yield seed, limit_faults(slice_)
+            yield seed, limit_faults(slice_, fault_limit)
 
 
-def limit_faults(slice_):
+def limit_faults(slice_, fault_limit=1):
     lists = (
-        replace(item, fault_limit=min(item.fault_limit, 1))
+        replace(item, fault_limit=min(item.fault_limit, fault_limit))
         for item in slice_.composition.root_lists
     )
     return edit_composition(slice_, root_lists=tuple(lists))
+
+
+def iter_slices_with_two_faults(seeds):
+    """Yield each slice with only its single roots."""
+    for seed, slice_ in iter_composed_slices(seeds, fault_limit=2):
+        lists = tuple(
+            item for item in slice_.composition.root_lists if item.message_indexes[-1] == 0
+        )
+        yield seed, edit_composition(slice_, root_lists=lists)
 
 
 def is_finished(record):
@@ -125,6 +135,29 @@ def test_reductions_agree_with_the_plain_search(seeds, monkeypatch):
     assert compared_count
 
 
+@pytest.mark.parametrize("seeds", list_seed_batches(32), ids=str)
+def test_reductions_keep_each_violation_with_two_faults(seeds):
+    """A late acknowledgement needs a redelivery and a crash."""
+    compared_count = 0
+    for seed, slice_ in iter_slices_with_two_faults(seeds):
+        expected = find_violations(slice_, use_reductions=False)
+        for key, has_violation in find_violations(slice_).items():
+            assert expected.get(key, has_violation) == has_violation, (seed, key)
+            compared_count += key in expected
+    assert compared_count
+
+
+@pytest.mark.parametrize("seeds", list_seed_batches(16), ids=str)
+def test_late_acknowledgers_have_the_violations_of_slow_attempts(seeds, monkeypatch):
+    slices = dict(iter_slices_with_two_faults(seeds))
+    reduced = {seed: find_violations(slice_) for seed, slice_ in slices.items()}
+    monkeypatch.setattr(environment, "_find_late_acknowledgers", lambda *_: frozenset())
+    for seed, slice_ in slices.items():
+        for key, has_violation in find_violations(slice_, use_reductions=False).items():
+            assert reduced[seed].get(key, has_violation) == has_violation, (seed, key)
+    assert any(reduced.values())
+
+
 def keep_whole_model(view, counts, open_topics):
     operations = {
         name: add_counts(operation, counts.get(name, ()))
@@ -138,13 +171,14 @@ def keep_whole_model(view, counts, open_topics):
     )
 
 
-def find_violations(slice_):
+def find_violations(slice_, use_reductions=True):
     """Return for each list and semantics whether it has a violation, if its search ends."""
     results = {}
     limits = FREE_FAILURE_LIMITS if slice_.composition.has_free_failures else FULL_LIMITS
+    limits = limits if use_reductions else PLAIN_LIMITS
     for item, semantics in product(slice_.composition.root_lists, ("may", "must")):
         one_list = edit_composition(slice_, root_lists=(item,), abstraction=None)
-        engine = create_engine(ScenarioSearch(one_list, semantics, True, limits=limits))
+        engine = create_engine(ScenarioSearch(one_list, semantics, use_reductions, limits=limits))
         if len(item.operations) <= 2 and is_finished(record := search_list(engine, 0, LIST_BUDGET)):
             results[item, semantics] = record.summary.violation is not None
     return results
@@ -229,7 +263,7 @@ def test_abstraction_has_each_violation_of_its_slice(seeds, has_stock, monkeypat
 
 @pytest.mark.parametrize("seeds", list_seed_batches(16), ids=str)
 def test_counted_copies_have_the_violations_of_separate_inputs(seeds, monkeypatch):
-    slices = dict(iter_composed_slices(seeds))
+    slices = dict(iter_composed_slices(seeds, fault_limit=2))
     counted = {seed: find_violations(slice_) for seed, slice_ in slices.items()}
     monkeypatch.setattr(environment, "find_copy_counters", lambda *_: frozenset())
     for seed, slice_ in slices.items():

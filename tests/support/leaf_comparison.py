@@ -90,7 +90,7 @@ class _RandomValuation(Valuation):
             {name: self._draw_row(name) for name in domain.tables},
             call_results=tuple(
                 CallResult(index, step, {n: rng.choice(self._strings) for n in members}, consumer)
-                for index, step, members, _, _, consumer in domain.results
+                for index, step, members, _, _, consumer, _ in domain.results
             ),
             string_order=tuple(order),
         )

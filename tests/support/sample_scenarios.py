@@ -84,7 +84,7 @@ def _choose_scenario(domain, chooser):
         for name, table in domain.tables.items()
     }
     results, returned = [], []
-    for input_index, step_index, member_names, is_distinct, _, consumer in domain.results:
+    for input_index, step_index, member_names, is_distinct, _, consumer, _ in domain.results:
         members = {
             name: chooser.choose_result(name, returned * is_distinct) for name in member_names
         }

@@ -80,8 +80,8 @@ class _Coordinator:
         saga = self.saga
         topics = [f"{saga.get_prefix(0)}_commands"] + [f"{saga.name}_timers"] * saga.has_timer
         insert = _build_insert(self.table, self.key, values={"status": status})
+        insert |= _build_count(saga, "started")
         return {
-            **_build_count(saga, "started"),
             "request": {"fields": {saga.key: "string"}, "identity": saga.key},
             "steps": [{"transaction": self._guard(insert, "is_new", self._build_sends(topics))}],
         }

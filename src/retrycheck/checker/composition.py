@@ -20,8 +20,10 @@ from retrycheck.checker.missing_facts import MissingFactFinder
 from retrycheck.checker.shared_results import cover_shared_results
 from retrycheck.checker.verdicts import add_findings, create_proof, describe_early_end
 from retrycheck.model.expressions import Binary, Constant, RowColumn
+from retrycheck.model.facts import resolve_delivery
 from retrycheck.model.steps import PrefixRead, iter_steps
 from retrycheck.semantics.bounds.initial_rows import create_table_domains
+from retrycheck.semantics.execution.runtime import resolve_facts
 from retrycheck.semantics.properties.checks import list_operations
 from retrycheck.semantics.traces.replay import replay_trace
 from retrycheck.slices.assumptions import ASSUMPTIONS
@@ -29,7 +31,7 @@ from retrycheck.slices.closed_kinds import close_kinds, has_open_kind
 from retrycheck.slices.initial_rows import list_inserted_tables, remove_inserted_rows
 from retrycheck.slices.results import Finding, LocalResult, create_unknown
 from retrycheck.slices.searches import WORK_LIMIT, SearchResult
-from retrycheck.slices.slices import UNDONE_COUNTER, Slice, edit_composition
+from retrycheck.slices.slices import UNDONE_COUNTER, Slice, edit_composition, has_final_state
 
 _FIRST_FINDING_ONLY = create_unknown(
     "unconfirmed", "The search of several services ends at its first violation."
@@ -245,6 +247,19 @@ def _describe_initial_rows(slice_: Slice) -> LocalResult:
     return create_unknown("unconfirmed", reason)
 
 
+def _needs_retrying_caller(slice_: Slice) -> bool:
+    """Tell whether the search omits the drop of a root request that no fact excludes."""
+    composition, facts = slice_.composition, {fact.path: fact.value for fact in slice_.facts}
+    assert composition is not None
+    roots = {name for item in composition.root_lists for name in item.operations}
+    runtimes = resolve_facts(slice_, "may")
+    return has_final_state(slice_) and any(
+        resolve_delivery(facts, name, "may").drop and not runtimes[name].transitions.can_drop
+        for name in roots
+        if name in {item.name for item in list_operations(slice_) if item.kind == "request"}
+    )
+
+
 def _create_proof(slice_: Slice, may: SearchResult) -> LocalResult:
     proof = create_proof(slice_, may, is_by_solver=False)
     assumptions = {ASSUMPTIONS["no-earlier-effect"], ASSUMPTIONS["outside-senders"]}
@@ -256,6 +271,8 @@ def _create_proof(slice_: Slice, may: SearchResult) -> LocalResult:
         assumptions.add(ASSUMPTIONS["distinct-provider-keys"])
     if composition and (composition.assumed_invariant or composition.assumed_final_state):
         assumptions.add(ASSUMPTIONS["flow-assume"])
+    if _needs_retrying_caller(slice_):
+        assumptions.add(ASSUMPTIONS["callers-retry"])
     operations = list_operations(slice_)
     for operation in operations:
         peers = tuple(other for other in operations if other is not operation)

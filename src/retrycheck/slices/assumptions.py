@@ -10,6 +10,7 @@ AssumptionCode = Literal[
     "awaited-row",
     "bounded-lists",
     "callee-starts",
+    "callers-retry",
     "consumer-group",
     "continuation-window",
     "distinct-identities",
@@ -48,6 +49,8 @@ _TEXTS: dict[AssumptionCode, str] = {
     "awaited-row": "a row for which an input waits is written in the end",
     "bounded-lists": "a list longer than `bounds.items` behaves like the shorter ones",
     "callee-starts": "a callee in the same service can start while its caller occupies a member",
+    "callers-retry": "a caller outside the model repeats a request without a declared `delivery` "
+    "until it has an answer",
     "consumer-group": "a consumer with the preset `kafka` is in a consumer group; a share group "
     "has the preset `kafka_share`",
     "continuation-window": "the `retry_window` of a continuation includes the wait for its first "

@@ -105,6 +105,7 @@ COMPOSITION_FEATURES = parse_features(
     Composition.has_later_rows Composition.accepted_kinds Composition.admits_stuck_inputs
     Composition.obstacle Composition.is_abstract Composition.input_bound
     Composition.has_free_failures Composition.further_root_lists
+    Composition.infallible_operations
     Insert.counts Update.counts Delete.counts Publish.counts Call.counts
     """
 )

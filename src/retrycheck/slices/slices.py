@@ -62,7 +62,7 @@ class RootList(Value, frozen=True):
 
 
 # In the counters of a `once_per`, the work of the steps that compensate its calls.
-UNDONE_COUNTER = "undone"
+UNDONE_COUNTER = "undone calls"
 
 
 class Composition(Value, frozen=True):
@@ -78,6 +78,7 @@ class Composition(Value, frozen=True):
     `has_free_failures`, its attempts can fail anywhere, so its states need not be finite.
     `input_bound` is the number of roots in the longest list, without those that set up rows.
     `further_root_lists` exceed it. A violation in one counts, but a proof need not cover them.
+    The attempts of `infallible_operations` fail only by a fault, so none of their inputs is stuck.
     """
 
     table: str
@@ -96,6 +97,7 @@ class Composition(Value, frozen=True):
     has_free_failures: bool = False
     input_bound: int = Bounds().inputs
     further_root_lists: tuple[RootList, ...] = ()
+    infallible_operations: tuple[str, ...] = ()
 
     def find_fault_limit(self, operations: Sequence[str]) -> int | None:
         """Return `None` if no list has the roots `operations`."""
@@ -133,6 +135,11 @@ class Slice(Value, frozen=True):
     continuations: tuple[str, ...] = ()
     ignored_rejections: tuple[str, ...] = ()
     composition: Composition | None = None
+
+
+def has_final_state(slice_: Slice) -> bool:
+    """Tell whether `slice_` checks the `final_state` of a flow."""
+    return bool(slice_.composition and slice_.tables[slice_.composition.table].final_state)
 
 
 def edit_composition(slice_: Slice, **changes: object) -> Slice:

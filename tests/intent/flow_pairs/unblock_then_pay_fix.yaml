@@ -26,5 +26,7 @@ services:
       ship: {subscribe: paid, steps: [{call: carrier, key: input.order_id, counts: {sale.shipped: input.order_id}}]}
 runtime:
   operations:
-    billing.pay: {delivery: at_least_once}
+    billing.pay: {delivery: at_least_once, pool: workers, routing: {key: order_id}}
     shipping.ship: {delivery: at_least_once}
+  pools:
+    workers: {concurrency: 1, handoff: exclusive}

@@ -64,10 +64,13 @@ from retrycheck.slices.slices import (
 
 _Located = TypeVar("_Located", Event, Violation)
 
-EFFECT_COUNTER = "applied"
+# No name of a `once_per` can be this one.
+EFFECT_COUNTER = "applied calls"
 # A search in which this many attempts run at once ends at a limit. Each level of calls adds some.
 _SLOT_COUNT = 8
 _SLOTS_PER_CALL = 3
+# The kernel has no more slots.
+_MAX_SLOT_COUNT = 64
 
 
 def find_unsupported_use(view: RunView, goal: IntentGoal, cut: Cut, counts: Counts) -> str | None:
@@ -211,6 +214,7 @@ def build_composed_slice(
         if (own := tuple(count for count in counts[name] if count.index is None))
     }
     slot_count = _SLOT_COUNT + _SLOTS_PER_CALL * count_call_depth(operations.values())
+    slot_count = min(slot_count, _MAX_SLOT_COUNT)
     return Slice(
         goal=Goal(first.name, "invariants", (), tuple(peer.name for peer in peers)),
         operation=first,

@@ -14,8 +14,8 @@ The cut keeps these steps:
 Literals tell rows, provider keys and branches apart, also those that a sender gives a field. So the
 other users of a platform service or a busy topic stay out if they send another literal, such as a
 `purpose` or a `type`, or an identifier from a root's field with another `namespace`. A message that
-can fail for good at an ordered subscriber stays in. A callee that changes nothing observed runs
-only for the kept calls.
+can fail for good stays in, unless its topic has `ordering: none`. A callee that changes nothing
+observed runs only for the kept calls.
 """
 
 from collections import defaultdict
@@ -66,12 +66,14 @@ class Cut(NamedTuple):
     """`operations` have only their kept steps, with their counts and their original indexes.
 
     An input of `driven` can influence a count. The others run only for the calls of these.
+    No attempt of the subscribers in `infallible` fails without a fault.
     """
 
     operations: dict[str, Operation]
     driven: frozenset[str]
     roots: frozenset[str]
     has_free_failures: bool = False
+    infallible: frozenset[str] = frozenset()
 
 
 def cut_model(view: RunView, counts: Counts, open_topics: Container[str]) -> Cut | None:
@@ -125,9 +127,10 @@ def add_counts(operation: Operation, counts: Iterable[Count]) -> Operation:
     return replace(operation, steps=map_steps(operation.steps, add_own_counts))
 
 
-def _is_ordered(operation: Operation, facts: Iterable[Fact]) -> bool:
-    path = ("topics", operation.topic, "ordering")
-    return any(fact.path == path and fact.value != "none" for fact in facts)
+def _can_be_ordered(operation: Operation, facts: Iterable[Fact]) -> bool:
+    """An absent `ordering` stands for each value."""
+    unordered = Fact(("topics", operation.topic or "", "ordering"), "none")
+    return operation.topic is not None and unordered not in facts
 
 
 class _ModelCutter:
@@ -176,7 +179,8 @@ class _ModelCutter:
         operations = {
             n: replace(self._visited[n], steps=self._cuts[n].steps) for n in sorted(names)
         }
-        return Cut(operations, frozenset(driven), roots.operations)
+        infallible = (n for n in names if operations[n].topic and not self._cuts[n].fallible_steps)
+        return Cut(operations, frozenset(driven), roots.operations, False, frozenset(infallible))
 
     def _count_items(self) -> int:
         return self._demands.count_items() + sum(map(len, (self._nulls, self._queue, self._driven)))
@@ -213,7 +217,7 @@ class _ModelCutter:
             demands.callees.add(name)
         if cut.fallible_steps and operation.kind == "request":
             demands.failing_callees.add(name)
-        if _is_ordered(operation, plan.context.operation_facts[name]):
+        if _can_be_ordered(operation, plan.context.operation_facts[name]):
             demands.blocking_steps.update((name, index) for index in cut.fallible_steps)
         self._demand_fields(operation, cut)
         for other in dict.fromkeys(self._iter_candidates(name, cut)):

@@ -77,7 +77,9 @@ def build_searched_slice(
         or limits.fault_count > bounds.single_fault_count
     )
     slice_ = build_composed_slice(view, goal, operations, counts, roots.lists)
-    slice_ = edit_composition(slice_, input_bound=bounds.input_count)
+    slice_ = edit_composition(
+        slice_, input_bound=bounds.input_count, infallible_operations=tuple(sorted(cut.infallible))
+    )
     if (summed_count := count_summed_roots(counts)) > bounds.input_count:
         longer = list_root_lists(
             operations, draft.tables, root_names, RootBounds(summed_count, 0, 0)

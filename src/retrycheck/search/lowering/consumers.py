@@ -1,5 +1,6 @@
 """Lower what an operation has to do with pollers and continuations."""
 
+from retrycheck.analysis.poll_deadlines import find_early_condition
 from retrycheck.model import steps as syntax
 from retrycheck.model.declarations import Poll
 from retrycheck.model.expressions import InputField
@@ -18,6 +19,7 @@ from retrycheck.slices.slices import Slice
 _OPTIONAL_MEMBERS = (
     "polled_table",
     "poll_condition",
+    "early_poll_condition",
     "abandoned_condition",
     "consumed_topic",
     "arisen_key",
@@ -110,6 +112,7 @@ def _lower_poll(context: LoweringContext, expressions: ExpressionLowering, poll:
     return {
         "polled_table": context.table_indexes[poll.table],
         "poll_condition": expressions.lower_node(poll.where, reader),
+        "early_poll_condition": expressions.lower_node(find_early_condition(poll), reader),
         "abandoned_condition": expressions.lower_node(abandoned, reader),
         "field_sources": add_list(KEY_ELEMENT + names.index(name) for name in message.fields),
         "stage_columns": add_list(

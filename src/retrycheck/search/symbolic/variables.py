@@ -118,7 +118,9 @@ class VariableLayout:
         distinct = []
         for result in self.domain.results:
             index, members = result.input_index, self.get_result_variables(result)
-            distinct += [members.values()] if result.is_distinct else []
+            owners = {name: (target, name) for target, name in result.counted_members}
+            if result.is_distinct:
+                distinct.append([(variable, owners.get(n)) for n, variable in members.items()])
             for name, key in result.inserts:
                 terms = tuple(
                     self._encode_key_part(expression, index, members) for expression in key
@@ -126,7 +128,9 @@ class VariableLayout:
                 row = RowVariable(self.context.table_indexes[name], terms, self.table_starts[name])
                 yield table.add_equality([(table.add_row_variable(row), TRUE)], False)
         for first, second in combinations(distinct, 2):
-            yield from (table.add_equality([pair], False) for pair in product(first, second))
+            for (left, left_owner), (right, right_owner) in product(first, second):
+                if None in (left_owner, right_owner) or left_owner == right_owner:
+                    yield table.add_equality([(left, right)], False)
 
     def _encode_key_part(self, part: Expression, input_index: int, members: dict[str, int]) -> int:
         if isinstance(part, Constant):

@@ -191,6 +191,10 @@ class _ResultFlows:
                 parts = [part for _, part in self._iter_key_parts(step)]
             for part in (*parts, *(p for count in getattr(step, "counts", ()) for p in count.key)):
                 members |= self._find_members(operation, step, part)
+        start_counts = self._slice.composition.start_counts if self._slice.composition else {}
+        for operation in self._operations:
+            for part in (p for count in start_counts.get(operation.name, ()) for p in count.key):
+                members |= self._find_members(operation, Return(0, "ok"), part)
         return members
 
     def _can_meet_other_value(

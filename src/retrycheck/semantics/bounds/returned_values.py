@@ -40,7 +40,7 @@ from retrycheck.model.steps import (
 from retrycheck.semantics.bounds.memo import memoize_analysis
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
 from retrycheck.semantics.properties.checks import list_operations
-from retrycheck.slices.slices import Slice
+from retrycheck.slices.slices import INTERNAL_TARGETS, Slice
 
 # A kind, the name of its owner, and a name or an index.
 _Node = tuple[str, str, str | int]
@@ -48,15 +48,19 @@ _LOGICAL_OPERATORS = ("and", "or")
 
 
 class ReturnedValues(NamedTuple):
-    """`fresh_sites` pairs operations with sites, and `members` externals with names."""
+    """`fresh_sites` pairs operations with sites, and `members` externals with names.
+
+    `counted` has those of `members` that can reach the key of a count.
+    """
 
     fresh_sites: frozenset[tuple[str, int]]
     members: frozenset[tuple[str, str]]
+    counted: frozenset[tuple[str, str]]
 
 
 @memoize_analysis
 def find_returned_values(slice_: Slice) -> ReturnedValues:
-    """Return the values that can meet a root's field, or an equal result in the key of a count."""
+    """Return the values that can meet a root's field, or an equal value in the key of a count."""
     assert slice_.composition is not None
     operations = {operation.name: operation for operation in list_operations(slice_)}
     neighbors: dict[_Node, set[_Node]] = {}
@@ -71,7 +75,14 @@ def find_returned_values(slice_: Slice) -> ReturnedValues:
         for name in roots
         for field in operations[name].input.fields
     }
+    initial_columns = {
+        ("column", name, column)
+        for name, table in slice_.tables.items()
+        for column in table.columns
+        if table.initial != "absent"
+    }
     fresh_sites, members = set[tuple[str, int]](), set[tuple[str, str]]()
+    counted = set[tuple[str, str]]()
     for source in (node for node in neighbors if node[0] in ("fresh", "result")):
         reached = [source]
         for node in reached:
@@ -80,12 +91,15 @@ def find_returned_values(slice_: Slice) -> ReturnedValues:
         is_named = not root_fields.isdisjoint(reached)
         if isinstance(member, int):
             fresh_sites.update([(owner, member)] * is_named)
-        elif is_named or (
-            slice_.externals[owner].idempotency == "read_only"
-            and any(node[0] == "counter" for node in reached)
-        ):
+            continue
+        is_counted = any(node[0] == "counter" for node in reached)
+        has_other_source = slice_.externals[owner].idempotency == "read_only" or any(
+            node[0] == "result" or node in initial_columns for node in reached[1:]
+        )
+        if is_named or (is_counted and has_other_source):
             members.add((owner, member))
-    return ReturnedValues(frozenset(fresh_sites), frozenset(members))
+            counted.update([(owner, member)] * (is_counted and owner not in INTERNAL_TARGETS))
+    return ReturnedValues(frozenset(fresh_sites), frozenset(members), frozenset(counted))
 
 
 def _get_field_node(operation: Operation, name: str) -> _Node:

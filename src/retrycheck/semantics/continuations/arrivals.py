@@ -8,14 +8,25 @@ and an execution that needs more is not explored. With an `int` in `identity`, o
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.poll_deadlines import find_early_condition
 from retrycheck.semantics.continuations.lineage import ArisenInput
 from retrycheck.semantics.continuations.relations import Consumer
 from retrycheck.semantics.execution.notes import PublishNote, ReturnNote
 from retrycheck.semantics.execution.row_conditions import holds_for_row
 from retrycheck.semantics.execution.rows import Row, RowId
-from retrycheck.semantics.execution.state import Delivery
+from retrycheck.semantics.execution.scenario_context import ScenarioContext
+from retrycheck.semantics.execution.state import Delivery, State
 from retrycheck.semantics.execution.transition import StepDisabledError, Transition
 from retrycheck.semantics.execution.values import Data, NamedData
+
+
+def is_past_deadline(context: ScenarioContext, state: State, input_index: int) -> bool:
+    """Tell whether a poller no longer selects the row of the input once `expired()` is true."""
+    poll = context.lineage.operations[input_index].poll
+    if input_index < context.lineage.root_count or not (poll and find_early_condition(poll)):
+        return False
+    (row_id,) = context.lineage.rows[input_index]
+    return not holds_for_row(context, poll.where, row_id, context.get_committed_row(state, row_id))
 
 
 class Arrivals:
@@ -63,20 +74,25 @@ class Arrivals:
             arisen = enumerate(transition.state.arisen, self._context.lineage.root_count)
             name = consumer.operation.name
             copies = [i for i, a in arisen if (a.operation, a.fields) == (name, fields)]
-            settled = [i for i in copies if transition.state.deliveries[i].is_settled]
-            if copies and name in transition.environment.copy_counters and not settled:
-                copy_count = transition.state.deliveries[copies[0]].copy_count + 1
+            is_counted = name in transition.environment.copy_counters
+            counters = [i for i in copies if is_counted and not self._has_spare_attempt(i)][:1]
+            settled = [i for i in counters or copies if transition.state.deliveries[i].is_settled]
+            if counters and not settled:
+                copy_count = transition.state.deliveries[counters[0]].copy_count + 1
                 if copy_count < self._count_max_copies():
-                    transition.update_delivery(copies[0], copy_count=copy_count)
-            elif len(copies) < self._count_max_inputs(name):
+                    transition.update_delivery(counters[0], copy_count=copy_count)
+            elif not counters and len(copies) < self._count_max_copies():
                 self._add_input(consumer, fields, sender)
             elif settled and not is_baseline:
                 transition.update_delivery(
                     settled[-1], is_started=False, is_settled=False, is_dropped=False
                 )
 
-    def _count_max_inputs(self, name: str) -> int:
-        return 1 if name in self._transition.environment.copy_counters else self._count_max_copies()
+    def _has_spare_attempt(self, input_index: int) -> bool:
+        """Tell whether more attempts run than copies are open, so one could settle a new copy."""
+        source, delivery = self._transition.source, self._transition.state.deliveries[input_index]
+        attempt_count = sum(1 for item in source.slots if item and item.input_index == input_index)
+        return attempt_count > delivery.copy_count + (not delivery.is_settled)
 
     def _count_max_copies(self) -> int:
         """In a composition, each root and each fault can add a copy of a message."""
@@ -109,7 +125,10 @@ class Arrivals:
     def _select_row(self, consumer: Consumer, row_id: RowId, row: Row) -> Data | None:
         """Return the identity under which the poller selects the row, if it does."""
         poll = consumer.operation.poll
-        if poll is None or row is None or not holds_for_row(self._context, poll.where, row_id, row):
+        assert poll is not None
+        is_early = not self._transition.state.have_faults_stopped
+        condition = (find_early_condition(poll) if is_early else None) or poll.where
+        if row is None or not holds_for_row(self._context, condition, row_id, row):
             return None
         fields = dict(self._context.list_row_fields(row_id, row))
         return tuple(fields[name] for name in consumer.operation.input.identity)

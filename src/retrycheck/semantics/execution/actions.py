@@ -2,7 +2,8 @@
 
 | Kind | Members | Transition |
 |---|---|---|
-| `deliver`, `retry`, `redeliver` | `input_index` | starts an attempt in the first free slot |
+| `deliver`, `retry` | `input_index` | starts an attempt in the first free slot |
+| `redeliver` | `input_index`, `index` | the same; see `SAME_RECORD` |
 | `drop` | `input_index` | settles the input |
 | `step` | `slot`, `choice`, `index` | takes the snapshot that the point needs, or runs the point |
 | `crash` | `slot` | ends the attempt; its `ttl` and `unlimited` locks become orphans |
@@ -78,6 +79,11 @@ OTHER_ROW = "other_row"
 DELETED_ROW = "deleted_row"
 NEW_VERSION = "new_version"
 COMMIT = "commit"
+
+# At `Environment.copy_counters`, a redelivery beside a running attempt adds a copy of the message.
+# With this `index` it adds none, so the return of either attempt settles the record. At
+# `Environment.late_acknowledgers`, a redelivery with this `index` leaves a settled input settled.
+SAME_RECORD = 0
 
 START_KINDS = frozenset((DELIVER, RETRY, REDELIVER))
 CALL_FAULT_KINDS = frozenset((TRANSIENT, LOSE, TIMEOUT, RESEND, LATE))

@@ -239,10 +239,20 @@ def _choose_result(transition: Transition, point: Send, is_distinct: bool) -> Ca
     if is_distinct:
         used = {value for _, value in values}
         is_guessed = point.step.target == GENERATOR and used & _collect_started_fields(transition)
-        if is_guessed or used & transition.state.returned_values:
+        if transition.context.slice.composition is not None and point.step.target != GENERATOR:
+            _claim_member_values(transition, point.step.target, values)
+        elif is_guessed or used & transition.state.returned_values:
             raise StepDisabledError
         transition.update_state(returned_values=transition.state.returned_values | used)
     return CallValues(generated, values)
+
+
+def _claim_member_values(transition: Transition, target: str, values: NamedData) -> None:
+    """In a composition, a value is distinct only from those of the same member and target."""
+    claimed = {(target, name, value) for name, value in values}
+    if claimed & transition.state.returned_members:
+        raise StepDisabledError
+    transition.update_state(returned_members=transition.state.returned_members | claimed)
 
 
 def _collect_started_fields(transition: Transition) -> set[Datum]:

@@ -112,8 +112,8 @@ def count_start(transition: Transition, monitor: Monitor) -> None:
         apply_increments(transition, _START_STEP.index, increments)
 
 
-def charge_fault(transition: Transition, can_retry: bool) -> None:
-    """The end of a lost call is no further fault, nor is the drop of an input that has no retry."""
+def charge_fault(transition: Transition) -> None:
+    """The end of a lost call is no further fault, nor is a drop after a failed attempt."""
     action, state, limit = transition.action, transition.source, transition.context.fault_limit
     if action.kind == actions.STOP_FAULTS:
         transition.update_state(fault_count=limit)
@@ -126,7 +126,7 @@ def charge_fault(transition: Transition, can_retry: bool) -> None:
         if action.kind == actions.RESEND and has_callee_failed(state, attempt.awaited_input):
             return
     is_started = action.input_index is not None and state.deliveries[action.input_index].is_started
-    if action.kind == actions.DROP and is_started and not can_retry:
+    if action.kind == actions.DROP and is_started:
         return
     if state.fault_count >= limit:
         raise StepDisabledError

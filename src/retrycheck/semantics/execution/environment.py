@@ -24,6 +24,8 @@ These behaviors are may only:
 - Without `on_mismatch`, a repeat with other values fails the attempt, or yields the stored result.
 """
 
+from collections.abc import Container
+
 from retrycheck.analysis.call_graphs import can_give_input
 from retrycheck.analysis.footprints import compute_footprint
 from retrycheck.analysis.lock_waits import waits_under_lock
@@ -40,14 +42,14 @@ from retrycheck.model.steps import (
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.traces import Semantics
 from retrycheck.schema.values import Value
-from retrycheck.semantics.execution.runtime import resolve_facts
+from retrycheck.semantics.execution.runtime import is_member_limited, resolve_facts
 from retrycheck.semantics.properties.checks import (
     find_stateful_targets,
     get_monitor_kind,
     list_operations,
 )
 from retrycheck.slices.facts import replays_result
-from retrycheck.slices.slices import INTERNAL_TARGETS, Slice
+from retrycheck.slices.slices import INTERNAL_TARGETS, Slice, has_final_state
 
 
 class Environment(Value, frozen=True):
@@ -59,7 +61,9 @@ class Environment(Value, frozen=True):
     `retry_windows` has those that are shorter than some `retention`, in seconds, by operation.
     `summed_windows` has those that a composition bounds from the start of a root.
     The operations of `connected` are exempt from `loses_connections`. At `copy_counters`, all
-    copies of a message are one input, which counts them.
+    copies of a message are one input, which counts them. With `observes_records`, a final state or
+    an expiry can tell a further copy from a second delivery of one record, so both are offered.
+    At `late_acknowledgers`, the acknowledgement of an attempt can arrive after a redelivery.
     """
 
     has_alternatives: bool = False
@@ -72,6 +76,8 @@ class Environment(Value, frozen=True):
     summed_windows: dict[str, int] = {}
     connected: frozenset[str] = frozenset()
     copy_counters: frozenset[str] = frozenset()
+    observes_records: bool = False
+    late_acknowledgers: frozenset[str] = frozenset()
 
 
 def resolve_environment(slice_: Slice, semantics: Semantics) -> Environment:
@@ -101,13 +107,16 @@ def resolve_environment(slice_: Slice, semantics: Semantics) -> Environment:
         for name, window in windows.items()
         if isinstance(window, int) and window < max(retentions, default=0)
     }
+    copy_counters = find_copy_counters(slice_, semantics)
     return Environment(
         retry_windows=retry_windows,
         summed_windows=sum_windows(slice_, retry_windows) if slice_.composition else {},
         has_alternatives=semantics == "may",
         loses_connections=loses_connections,
         connected=connected if loses_connections else frozenset(),
-        copy_counters=find_copy_counters(slice_, semantics),
+        copy_counters=copy_counters,
+        observes_records=bool(copy_counters and (retry_windows or has_final_state(slice_))),
+        late_acknowledgers=_find_late_acknowledgers(slice_, semantics, retry_windows),
         can_deadlock=is_recoverability
         and is_possible("services", service, "lock_wait", "unbounded")
         and any(map(waits_under_lock, list_operations(slice_))),
@@ -144,8 +153,25 @@ def _extends_window(sender: Operation, receiver: Operation) -> bool:
     return not is_own_row and can_give_input(compute_footprint(sender), receiver)
 
 
+def _find_late_acknowledgers(
+    slice_: Slice, semantics: Semantics, retry_windows: Container[str]
+) -> frozenset[str]:
+    """Nothing hinders such an attempt from waiting before its return, which has the same result."""
+    runtimes = resolve_facts(slice_, semantics) if has_final_state(slice_) else {}
+    return frozenset(
+        name
+        for name, runtime in runtimes.items()
+        if runtime.transitions.can_redeliver_running and runtime.transitions.can_redeliver_settled
+        if runtime.ordering.condition is None and name not in retry_windows
+        if not is_member_limited(runtime)
+    )
+
+
 def find_copy_counters(slice_: Slice, semantics: Semantics) -> frozenset[str]:
-    """Return the subscribers of a composition that cannot tell two copies of a message apart."""
+    """Return the subscribers of a composition that cannot tell two copies of a message apart.
+
+    A drop is free only for a copy that has failed, which a count does not record.
+    """
     if slice_.composition is None:
         return frozenset()
     runtimes = resolve_facts(slice_, semantics)
@@ -156,6 +182,7 @@ def find_copy_counters(slice_: Slice, semantics: Semantics) -> frozenset[str]:
         and (runtime := runtimes[operation.name]).ordering.condition is None
         and runtime.transitions.can_retry
         and runtime.transitions.can_redeliver_settled
+        and not (runtime.transitions.can_drop and has_final_state(slice_))
     )
 
 

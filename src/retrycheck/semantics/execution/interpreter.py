@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from retrycheck.schema.traces import Action, Scenario, Semantics
+from retrycheck.semantics.continuations.arrivals import is_past_deadline
 from retrycheck.semantics.execution import actions
 from retrycheck.semantics.execution.attempt_actions import AttemptActions
 from retrycheck.semantics.execution.environment import resolve_environment
@@ -76,9 +77,6 @@ class Interpreter(Machine):
     def choose_slot(self, state: State, input_index: int) -> int:
         return state.slots.index(None)
 
-    def can_retry(self, input_index: int | None) -> bool:
-        return input_index is not None and self.runtime[input_index].transitions.can_retry
-
     def observes_drop(self, state: State, input_index: int) -> bool:
         is_final = self.runtime[input_index].is_drop_final
         return (is_final and state.deliveries[input_index].is_started) or (
@@ -97,6 +95,8 @@ class Interpreter(Machine):
                 kind = self._get_start_kind(state, attempts, input_index)
                 if kind is not None and self._can_start(state, attempts, input_index):
                     yield Action(kind, input_index)
+                    if kind == actions.REDELIVER and self._can_share_record(state, input_index):
+                        yield Action(kind, input_index, index=actions.SAME_RECORD)
         if state.have_faults_stopped:
             return
         if not attempts and self.context.checks.has_recovery and self._can_stop_faults(state):
@@ -106,7 +106,8 @@ class Interpreter(Machine):
             yield from self._iter_faults(acting)
         for input_index, delivery in enumerate(state.deliveries):
             is_idle = not delivery.is_settled and not _is_running(attempts, input_index)
-            if is_idle and self.runtime[input_index].transitions.can_drop:
+            can_drop = self.runtime[input_index].transitions.can_drop
+            if is_idle and can_drop and not self.context.lineage.is_called(input_index):
                 yield Action(actions.DROP, input_index)
             for index, call in enumerate(delivery.late_calls):
                 point = self.context.programs[input_index].points[call.point]
@@ -157,14 +158,27 @@ class Interpreter(Machine):
     def _counts_copies(self, input_index: int) -> bool:
         return self.context.programs[input_index].operation in self.environment.copy_counters
 
+    def _can_share_record(self, state: State, input_index: int) -> bool:
+        if state.deliveries[input_index].is_settled:
+            operation = self.context.programs[input_index].operation
+            return operation in self.environment.late_acknowledgers
+        return (
+            self.environment.observes_records
+            and self._counts_copies(input_index)
+            and input_index >= self.context.lineage.root_count
+        )
+
     def _can_stop_faults(self, state: State) -> bool:
         """In a composition, an input that can start loses nothing by starting first."""
         return (
             self.context.slice.composition is None
             or bool(state.orphaned_locks)
             or all(
-                delivery.is_started or delivery.is_settled or runtime.awaited_inputs
-                for delivery, runtime in zip(state.deliveries, self.runtime, strict=True)
+                delivery.is_started
+                or delivery.is_settled
+                or self.runtime[index].awaited_inputs
+                or is_past_deadline(self.context, state, index)
+                for index, delivery in enumerate(state.deliveries)
             )
         )
 

@@ -15,7 +15,7 @@ from retrycheck.schema.traces import ScenarioInput, Semantics
 from retrycheck.schema.values import Value
 from retrycheck.semantics.execution.values import convert_sample
 from retrycheck.slices.routing_keys import find_mutable_column, find_nullable_field
-from retrycheck.slices.slices import Slice, TopicSources
+from retrycheck.slices.slices import Slice, TopicSources, has_final_state
 
 # Pairs of a field of one input and a field of another. The condition holds if each pair is equal,
 # so `()` holds for any two inputs. `None` holds for none.
@@ -86,18 +86,13 @@ def resolve_facts(slice_: Slice, semantics: Semantics) -> dict[str, OperationRun
         key = facts.get(path)
         if find_nullable_field(operation, key) or find_mutable_column(slice_, operation, key):
             del facts[path]
-    # In a composition, the stuck input for which another could wait is a violation by itself.
-    composition = slice_.composition
-    is_stuck_monitored = composition and not (
-        composition.assumed_final_state or composition.admits_stuck_inputs
-    )
-    waiting_semantics: Semantics = "may" if is_stuck_monitored else "must"
     # A callee can start while its callers wait.
     callers, resolved = map_callers(operations) if slice_.composition else {}, {}
     for operation in operations:
         pool = str(facts.get(("operations", operation.name, "pool"), ""))
         limit = resolve_fact(facts, ("pools", pool, "concurrency"), semantics)
         handoff = resolve_fact(facts, ("pools", pool, "handoff"), semantics)
+        can_block = _can_block_later_inputs(slice_, operation)
         resolved[operation.name] = OperationRuntime(
             *_resolve_transitions(slice_, facts, operation, semantics),
             member_limit=limit if isinstance(limit, int) else None,
@@ -110,11 +105,31 @@ def resolve_facts(slice_: Slice, semantics: Semantics) -> dict[str, OperationRun
             },
             ordering=_resolve_production_order(slice_, facts, operation, semantics),
             # A blocked topic holds back later messages in whichever order they were produced.
-            waiting=_resolve_topic_order(facts, operation, waiting_semantics)
+            waiting=_resolve_topic_order(facts, operation, "must" if can_block else "may")
             if is_may
             else _resolve_production_order(slice_, facts, operation, "may"),
         )
     return resolved
+
+
+def is_member_limited(runtime: OperationRuntime) -> bool:
+    return runtime.member_limit is not None and any(
+        condition is not None for condition in runtime.shares_member.values()
+    )
+
+
+def _can_block_later_inputs(slice_: Slice, operation: Operation) -> bool:
+    """Only a final state of a composition observes a wait, and only one behind a stuck input."""
+    if (composition := slice_.composition) is None:
+        return True
+    return has_final_state(slice_) and operation.name not in composition.infallible_operations
+
+
+def _observes_drops(slice_: Slice) -> bool:
+    """Tell whether a final state or an expiry of a composition waits for a request to end."""
+    retentions = [table.retention for table in slice_.tables.values()]
+    retentions += (external.retention for external in slice_.externals.values())
+    return has_final_state(slice_) or any(retentions)
 
 
 def _get_sources(slice_: Slice, operation: Operation) -> TopicSources:
@@ -142,8 +157,12 @@ def _resolve_transitions(
         if requirement and is_continued
         else None
     )
-    # A composition takes an outside caller to retry until it has an answer.
-    is_resumed = level == "resumable" or (is_request and slice_.composition is not None)
+    # A composition takes an outside caller to retry, unless a declared fact lets it give up.
+    is_resumed = level == "resumable" or (
+        is_request
+        and slice_.composition is not None
+        and not (resolve_delivery(facts, operation.name, "must").drop and _observes_drops(slice_))
+    )
     has_copies = (
         is_request
         or bool(sources.outboxes)

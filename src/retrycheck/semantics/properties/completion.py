@@ -1,11 +1,11 @@
 """When an execution has come to its end, once faults have stopped.
 
 In any state without a running attempt, *faults may stop*. From then on `ttl` locks expire,
-`expired()` is true, and no new call of an external has a failed outcome. Unsettled inputs are
-delivered, or retried if `delivery` admits that, one attempt at a time and in any order that the
-runtime facts allow. There are no more crashes, errors, call faults or drops, and retries have no
-budget, but an input that has failed twice is not retried until some input returns. An attempt fails
-if it would have to wait for a lock.
+`expired()` is true, which settles the input of a poller that no longer selects its row, and no new
+call of an external has a failed outcome. Unsettled inputs are delivered, or retried if `delivery`
+admits that, one attempt at a time and in any order that the runtime facts allow. There are no more
+crashes, errors, call faults or drops, and retries have no budget, but an input that has failed
+twice is not retried until some input returns. An attempt fails if it would have to wait for a lock.
 
 To decide whether an input waits, the may semantics gives absent facts their strictest value and the
 must semantics their weakest, which is the reverse of the usual rule. The may semantics also ignores

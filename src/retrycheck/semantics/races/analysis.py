@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
+from retrycheck.analysis.poll_deadlines import find_early_condition
 from retrycheck.analysis.step_dependencies import StepDependencies
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import (
@@ -293,7 +294,8 @@ def _create_selection(slice_: Slice, operation: Operation) -> tuple[Step, ...]:
         return ()
     condition: Expression = Exists(SELECTION_BINDING)
     if poll.where is not None:
-        condition = Binary("and", condition, _replace_columns(poll.where))
+        where = find_early_condition(poll) or poll.where
+        condition = Binary("and", condition, _replace_columns(where))
     key = tuple(map(InputField, slice_.tables[poll.table].key))
     return Read(SELECTION_INDEX, poll.table, key, binding=SELECTION_BINDING), If(
         GUARD_INDEX, condition

@@ -122,6 +122,11 @@ class EventWriter:
             kind, text = "forget", f"{action.choice} loses its initial rows, after its retention"
         elif input_index is not None:
             kind, text = action.kind, _INPUT_TEXTS[action.kind].format(input_index + 1)
+            if (
+                action.index == actions.SAME_RECORD
+                and transition.state.deliveries[input_index].is_settled
+            ):
+                text += ", before the acknowledgement of its earlier attempt arrives"
         else:
             kind, text = action.kind, "faults stop: leases expire, and nothing crashes any more"
         branches = [_describe_branch(n) for n in transition.notes if isinstance(n, BranchNote)]

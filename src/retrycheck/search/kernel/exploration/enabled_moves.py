@@ -192,6 +192,9 @@ def collect_enabled_moves(expander: Expander, skips_equal_slots: bool) -> bool:
     is_observed = running_count == 0 or scenario.is_baseline
     if monitor == Monitor.IDEMPOTENCY or (machine.model.has_recovery and is_observed):
         is_violation = _add_moves(expander, OBSERVER, NONE, codes, nodes)
+    has_input_moves = running_count < scenario.attempt_limit or scenario.has_idle_actions
+    if has_input_moves:  # Always in a composed search, whose attempts read the summaries too.
+        _summarize_slots(machine, codes, running_count)
     held_inputs = _find_held_inputs(machine, codes) if codes[scenario.paused_cell] != 0 else 0
     for slot in range(slot_count):
         is_held = held_inputs != 0 and has_bit(
@@ -208,8 +211,7 @@ def collect_enabled_moves(expander: Expander, skips_equal_slots: bool) -> bool:
         previous_code = codes[slot]
     if machine.model.can_deadlock and not scenario.is_baseline:
         is_violation |= _has_deadlock(expander)
-    if running_count < scenario.attempt_limit or scenario.has_idle_actions:
-        _summarize_slots(machine, codes, running_count)
+    if has_input_moves:
         for index in range(scenario.input_count):
             if has_bit(scenario.active_inputs, index):
                 is_violation |= _add_moves(expander, index, free_slot, codes, nodes)

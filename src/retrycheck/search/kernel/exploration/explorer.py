@@ -90,8 +90,10 @@ def start_search(explorer: Explorer, inputs: int, is_baseline: bool) -> None:
     """Start at the initial state, in which every code is 0. Only `inputs` act."""
     machine, layout, table = explorer.expander.machine, explorer.expander.layout, explorer.table
     scenario = machine.scenario
-    if machine.model.has_consumers and scenario.active_roots != inputs:
-        clear_memo(machine.memo)  # What an arisen input does depends on which inputs act.
+    # The moves of an arisen input, and of an expiry in a composed search, read `active_inputs`.
+    reads_active_inputs = machine.model.has_consumers or machine.model.is_composed
+    if reads_active_inputs and scenario.active_roots != inputs:
+        clear_memo(machine.memo)
     scenario.active_roots, scenario.is_baseline = inputs, is_baseline
     scenario.is_component = inputs != (1 << scenario.root_count) - 1
     activate_inputs(scenario)

@@ -21,6 +21,7 @@ from retrycheck.search.kernel.terms import (
     get_term,
     make_number,
     make_pair,
+    make_triple,
     pop_term,
     push_elements,
     push_operand,
@@ -38,6 +39,8 @@ from retrycheck.search.kernel.transitions.transition import (
 from retrycheck.search.kernel.values import are_equal, resolve_name
 from retrycheck.search.native.primitives import compiled
 
+_MEMBER_BIT_COUNT = 24
+
 
 @compiled
 def _find_returned_cell(machine: Machine, value: int) -> int:
@@ -49,6 +52,18 @@ def _find_returned_cell(machine: Machine, value: int) -> int:
 def was_returned(machine: Machine, value: int) -> bool:
     """Return whether a call that is not `read_only` has taken `value` from the scenario."""
     return read_cell(machine, _find_returned_cell(machine, value)) == TRUE
+
+
+@compiled
+def _claim_member_value(machine: Machine, call: Call, member: int, value: int) -> bool:
+    """Return whether this member of this target has not had `value` before, and record it."""
+    target = machine.model.steps[machine.model.points[call.send_point].step].target
+    owner = make_number(target << _MEMBER_BIT_COUNT | member)
+    name = make_triple(machine.terms, make_number(CellKind.RETURNED), owner, value)
+    cell_index = find_cell(machine.dictionary, resolve_name(machine, name, True))
+    is_new = read_cell(machine, cell_index) != TRUE
+    write_cell(machine, cell_index, TRUE)
+    return is_new
 
 
 @compiled
@@ -72,7 +87,10 @@ def _bind_scenario_members(machine: Machine, call: Call, owner: int, is_distinct
     for index in range(0, len(fields), 2):
         value = get_field(machine, owner, field_count - fields[index + 1])
         members = add_member(store, members, make_pair(store, make_number(fields[index]), value))
-        if (is_distinct and was_returned(machine, value)) or (
+        if machine.model.is_composed and not call.is_generator:
+            if is_distinct and not _claim_member_value(machine, call, fields[index], value):
+                set_status(machine, Status.DISABLED)
+        elif (is_distinct and was_returned(machine, value)) or (
             call.is_generator and _is_guessed(machine, value)
         ):
             set_status(machine, Status.DISABLED)

@@ -41,14 +41,23 @@ The result is an execution of whole blocks with the same violation. Every enable
 state is expanded, so there is no cycle condition, and the reduction composes with subsumption. A
 block ends early after seven choices, which is always allowed.
 
-In a composed slice, an attempt also starts with its first block and ends with its last. That needs
-an operation without a poll, a count of its own, an order, a retry window or a shared member, in
-which a running input and a settled one are redelivered alike. Nothing then observes an attempt that
-has taken no step or has none left, so its start can move later and its end earlier. A send that
-only adds inputs moves earlier too: a call of an operation, or a publish to a topic without a count
-or an order. The repeat of a key that is stored permanently, and the receipt of a callee's reply,
-are right movers. Such a slice uses neither input symmetry, dead values nor relaxation. Its count of
-faults is one more budget for subsumption, and each independent component gets all of it.
+In a composed slice, an attempt also starts with its first block. That needs an operation without a
+poll, a count of its own, an order, a retry window or a shared member, in which a running input and
+a settled one are redelivered alike. Nothing then observes an attempt that has taken no step, so its
+start can move later.
+
+An attempt also ends with its last block. But a later acknowledgement settles a redelivery that has
+started in between, even if that fails, so such a start must stay possible:
+
+- If starts are not fused, it can move before the last block, unless the member is full there.
+- If they are, only a final state observes the difference. The operation is then one of
+  `Environment.late_acknowledgers`, whose input can stay settled during a later redelivery.
+
+A send that only adds inputs moves earlier too: a call of an operation, or a publish to a topic
+without a count or an order. The repeat of a key that is stored permanently, and the receipt of a
+callee's reply, are right movers. Such a slice uses neither input symmetry, dead values nor
+relaxation. Its count of faults is one more budget for subsumption, and each independent component
+gets all of it.
 """
 
 from typing import assert_never
@@ -74,7 +83,7 @@ from retrycheck.search.kernel.continuations.lineage import (
     has_shared_target,
     record_returned_input,
 )
-from retrycheck.search.kernel.enums import ACTION_WORD_COUNT, ActionKind, Delivery, Status
+from retrycheck.search.kernel.enums import ACTION_WORD_COUNT, ActionKind, Delivery, Presence, Status
 from retrycheck.search.kernel.machine import Machine, StepMark
 from retrycheck.search.kernel.points import Point, PointKind, ReplyKind
 from retrycheck.search.kernel.races.monitor import has_open_skip, judge_skips, record_race_step
@@ -125,6 +134,7 @@ from retrycheck.search.kernel.transitions.transition import (
     mark_step,
     peek_cell,
     read_number,
+    read_summary,
     record_action,
     record_indexed_action,
     restart_failure_counts,
@@ -428,6 +438,20 @@ def _reads_constant_row(machine: Machine, point: Point) -> bool:
 
 
 @compiled
+def _can_acknowledge_late(machine: Machine) -> bool:
+    """Return whether a redelivery may have to start between the last block and the return."""
+    attempt, operation = machine.actor, get_operation(machine, machine.actor.input_index)
+    if not (machine.model.is_composed and operation.can_redeliver_running) or operation.can_fuse:
+        return False
+    if is_called(machine, attempt.input_index) or is_poller(machine, attempt.input_index):
+        return False
+    if operation.member_limit == NONE or (operation.member_limit == 1 and not attempt.is_stale):
+        return False
+    presence = read_summary(machine, get_acting_input(machine).summary_cell)
+    return not presence & Presence.HAS_ROOM and not has_spent_faults(machine)
+
+
+@compiled
 def _is_eager(machine: Machine) -> bool:
     """Return whether a fused attempt loses nothing by taking its next step or crashing now."""
     model, attempt = machine.model, machine.actor
@@ -446,6 +470,8 @@ def _is_eager(machine: Machine) -> bool:
         is_monitored = model.monitor == Monitor.RACE_FREEDOM and not attempt.is_unmonitored
         is_empty = attempt.writes == NULL and attempt.effects == NULL and attempt.named_rows == NULL
         return is_empty and not (is_monitored and attempt.visits != NULL)
+    if point.kind == PointKind.FINISH and _can_acknowledge_late(machine):
+        return False
     if point.kind in (PointKind.FINISH, PointKind.RELEASE):
         return not has_open_skip(machine) and not (point.is_rejected and model.has_compensations)
     return point.kind == PointKind.ABORT

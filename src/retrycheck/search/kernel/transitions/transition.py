@@ -269,7 +269,7 @@ def choose_alternative_action(machine: Machine, kind: ActionKind) -> bool:
 
 @compiled
 def _is_charged(machine: Machine, kind: int) -> bool:
-    """The end of a lost call is no further fault, nor is the drop of an input that has no retry."""
+    """The end of a lost call is no further fault, nor is a drop after a failed attempt."""
     if kind == ActionKind.RESEND and machine.actor.awaited_input != NONE:
         cell_index = find_input_cell(machine, CellKind.REPLY, machine.actor.awaited_input)
         return read_cell(machine, cell_index) != FALSE  # It is a retry if the callee has failed.
@@ -278,8 +278,7 @@ def _is_charged(machine: Machine, kind: int) -> bool:
         return point.kind != PointKind.REPLY or point.reply_kind != ReplyKind.LOST
     if kind == ActionKind.DROP:
         flags = read_number(machine, get_acting_input(machine).delivery_cell)
-        can_retry = get_operation(machine, machine.actor.input_index).can_retry
-        return can_retry or not flags & Delivery.IS_STARTED
+        return not flags & Delivery.IS_STARTED
     return ActionKind.REDELIVER <= kind <= ActionKind.FORGET_TABLE or (
         ActionKind.EXPIRE <= kind <= ActionKind.LAG
     )

@@ -1,0 +1,42 @@
+# A slow attempt acknowledges a message after its redelivery has charged and failed.
+# expect sale/invariants: disproven
+topics:
+  placed: {fields: {order_id: string, customer_id: string}, identity: order_id}
+  paid: {fields: {order_id: string}, identity: order_id}
+externals:
+  psp: {idempotency: by_key}
+  carrier: {idempotency: by_key}
+flows:
+  sale:
+    key: order_id
+    counters: [charged, shipped]
+    final_state: row.charged == row.shipped
+    covers: [psp, carrier]
+services:
+  billing:
+    tables:
+      accounts: {key: customer_id, initial: absent}
+    operations:
+      open:
+        request: {fields: {customer_id: string}, identity: customer_id}
+        steps:
+          - {insert: accounts, key: input.customer_id, on_conflict: ignore}
+      pay:
+        subscribe: placed
+        steps:
+          - {read: accounts, key: input.customer_id, as: account}
+          - {if: not exists(account), then: {return: no_account}}
+          - {call: psp, key: input.order_id, counts: {sale.charged: input.order_id}}
+          - {publish: paid, values: {order_id: input.order_id}}
+  shipping:
+    operations:
+      ship:
+        subscribe: paid
+        steps:
+          - {call: carrier, key: input.order_id, counts: {sale.shipped: input.order_id}}
+runtime:
+  operations:
+    billing.pay: {delivery: at_least_once, pool: workers, routing: round_robin, early_inputs: excluded}
+    shipping.ship: {delivery: at_least_once}
+  pools:
+    workers: {concurrency: unbounded, handoff: overlapping}
