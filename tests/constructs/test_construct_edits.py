@@ -10,7 +10,7 @@ import yaml
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.schema.pending import shares_procedures
+from retrycheck.schema.pending import changes_procedures, extract_procedures, scan_names
 from retrycheck.service.planner.ownership import list_foreign_edits
 from tests.model.test_fuzz import KEYS, VALUES, list_positions
 from tests.service.test_ownership import parse_parts
@@ -220,10 +220,19 @@ def test_component_cannot_change_the_constructs_of_others(text, message):
     assert any(message in diagnostic.message for diagnostic in diagnostics), diagnostics
 
 
-def test_pending_component_that_shares_procedures_can_affect_any_check():
-    assert not shares_procedures([PROCEDURES, BILLING, "{"], [PROCEDURES, BILLING])
-    assert shares_procedures([BILLING], [])
-    assert shares_procedures([PROCEDURES.replace("psp", "bank")], [PROCEDURES])
+@pytest.mark.parametrize(("name", "has_bank"), [("charge", False), ("*alias", True)])
+def test_pending_component_has_the_targets_of_the_procedures_that_it_uses(name, has_bank):
+    first, second = PROCEDURES.split("  send_charge:\n")
+    unused = "procedures: {transfer: {steps: {call: bank}}}"
+    files = (first, f"procedures:\n  send_charge:\n{second}{MAIL}", unused)
+    text = BILLING.replace("use: charge", f"use: {name}")
+    targets = scan_names([text], [], map(extract_procedures, files)).targets
+    assert ({"psp", "receipts"} <= targets, "bank" in targets) == (True, has_bank)
+
+
+def test_pending_component_that_changes_procedures_can_affect_any_check():
+    assert not changes_procedures([PROCEDURES, BILLING, "{"], [PROCEDURES, BILLING])
+    assert changes_procedures([PROCEDURES.replace("psp", "bank")], [PROCEDURES])
 
 
 @pytest.mark.parametrize("seeds", list_seed_batches(2, batch_size=1), ids=str)

@@ -306,6 +306,22 @@ def test_base_has_the_models_of_its_submodules(repository, cluster, tmp_path, sc
     assert (result.returncode, "service0001.charge" in result.stdout) == (3, True), result.stderr
 
 
+def test_github_jobs_cover_retargeting_and_keep_the_publishing_token_from_branches():
+    # PyYAML reads the key `on` as a Boolean.
+    assert ("edited" in GITHUB[True]["pull_request"]["types"], "merge_group" in GITHUB[True]) == (
+        True,
+        True,
+    )
+    assert GITHUB_PUBLICATION["jobs"]["publish"]["environment"] == "publish-model"
+
+
+def test_merge_queue_compares_all_its_commits_with_the_target(repository):
+    repository.commit_model(create_model("proven"))
+    repository.commit_model(create_model("disproven"))
+    repository.run_script("git commit --allow-empty --no-gpg-sign --message=Last")
+    repository.check_job(REPOSITORY_JOBS["github"], 1, "idempotency", TARGET="HEAD~2", **APPROVAL)
+
+
 def test_each_job_checks_out_submodules():
     workflows = (GITHUB["jobs"]["retrycheck"], GITHUB_PUBLICATION["jobs"]["publish"])
     strategies = [job["steps"][0]["with"]["submodules"] for job in workflows]

@@ -47,6 +47,35 @@ def test_copies_are_removed_and_the_other_lines_stay(text):
     assert content.count(b"\n") == text.count("\n")
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        """topics:
+  shipments: {fields: &fields {shipment_id: string}, identity: shipment_id}
+  letters: {fields: *fields, identity: shipment_id}
+""",
+        """topics:
+  shipments: &topic
+    fields:
+      shipment_id: "string"
+    identity: shipment_id
+  letters: *topic
+""",
+        """topics:
+  letters: &topic {fields: {shipment_id: string}, identity: shipment_id}
+  shipments: *topic
+""",
+    ],
+    ids=["anchor in the copy", "anchor of the copy", "alias"],
+)
+def test_copy_with_an_anchor_or_an_alias_is_removed(text):
+    (content,) = remove_new_copies(HEAD, "mail/a.yaml", text).values()
+    assert yaml.safe_load(content) == {
+        "topics": {"letters": yaml.safe_load(text)["topics"]["letters"]}
+    }
+    assert content.count(b"\n") == text.count("\n")
+
+
 def test_copy_that_adds_a_field_stays():
     text = MAIL.replace("{shipment_id: string}", "{shipment_id: string, note: {optional: string}}")
     document = yaml.safe_load(remove_new_copies(HEAD, "mail/a.yaml", text)["mail/a.yaml"])

@@ -6,7 +6,7 @@ role is unknown counts as both an input and a target.
 
 import re
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 
 import msgspec
 
@@ -34,10 +34,14 @@ class PendingNames(msgspec.Struct, frozen=True):
     subjects: frozenset[str] = frozenset()
 
 
-def scan_names(texts: Iterable[str], head_texts: Iterable[str] = ()) -> PendingNames:
+def scan_names(
+    texts: Iterable[str], head_texts: Iterable[str] = (), procedures: Iterable[str] = ()
+) -> PendingNames:
+    """`procedures` are the results of `extract_procedures` for the files of other components."""
     texts = list(map(_decode_escapes, texts))
     tokens = defaultdict[str | None, set[str]](set)
-    for match in (match for text in texts for match in _OCCURRENCE.finditer(text)):
+    steps = (*texts, *_select_used_procedures(texts, list(procedures)))
+    for match in (match for text in steps for match in _OCCURRENCE.finditer(text)):
         keyword, token, separator = match.groups()
         if keyword or not separator:
             tokens[keyword].add(token)
@@ -50,15 +54,30 @@ def scan_names(texts: Iterable[str], head_texts: Iterable[str] = ()) -> PendingN
     )
 
 
-def shares_procedures(texts: Collection[str], head_texts: Iterable[str]) -> bool:
-    """Tell whether the pending `texts` use a procedure of others, or may change one of the head.
+def changes_procedures(texts: Collection[str], head_texts: Iterable[str]) -> bool:
+    """Tell whether the pending `texts` may change a procedure of the head, and so any service."""
+    return any(extract_procedures(text) for text in head_texts if text not in texts)
 
-    The names in those steps are then in other files than those that run them.
-    """
-    declared = _scan_sections(map(_decode_escapes, texts), "procedures")
-    used = {match[1] for text in texts for match in _USE.finditer(_decode_escapes(text))}
-    changed = (_decode_escapes(text) for text in head_texts if text not in texts)
-    return bool(used - declared or _scan_sections(changed, "procedures"))
+
+def uses_procedures(texts: Iterable[str]) -> bool:
+    return any(_USE.search(_decode_escapes(text)) for text in texts)
+
+
+def extract_procedures(text: str) -> str:
+    return "\n".join(_iter_sections([_decode_escapes(text)], "procedures"))
+
+
+def _select_used_procedures(texts: Iterable[str], procedures: list[str]) -> list[str]:
+    """A `use` whose value is no plain name can stand for any procedure."""
+    selected, pending = list[str](), list(texts)
+    while pending:
+        used = {match[1] for match in _USE.finditer(pending.pop())}
+        is_any = not all(map(_NAME.fullmatch, used))
+        found = [each for each in procedures if is_any or not used.isdisjoint(_NAME.findall(each))]
+        procedures = [each for each in procedures if each not in found]
+        selected += found
+        pending += found
+    return selected
 
 
 def _decode_escapes(text: str) -> str:
@@ -66,17 +85,21 @@ def _decode_escapes(text: str) -> str:
 
 
 def _scan_sections(texts: Iterable[str], key: str) -> frozenset[str]:
+    sections = _iter_sections(texts, key)
+    return frozenset(match[0] for section in sections for match in _NAME.finditer(section))
+
+
+def _iter_sections(texts: Iterable[str], key: str) -> Iterator[str]:
     """A top-level section in block style ends at the next such key, and any other with its file.
 
     An alias in a section can stand for any part of its file.
     """
     pattern = rf"(?ms)^{key}{_SEPARATOR}.*?(?=^\w|\Z)|{key}{_SEPARATOR}.*"
-    sections = (
+    return (
         text if _ALIAS.search(section) else section
         for text in texts
         for section in re.findall(pattern, text)
     )
-    return frozenset(match[0] for section in sections for match in _NAME.finditer(section))
 
 
 def may_contain_name(tokens: frozenset[str], name: str) -> bool:

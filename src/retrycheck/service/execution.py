@@ -21,6 +21,7 @@ from retrycheck.cluster.pool import WorkerPool
 from retrycheck.pipeline.outages import OutageTimer
 from retrycheck.pipeline.phases import PhaseTimer
 from retrycheck.schema.options import RunOptions
+from retrycheck.schema.policy import Owners
 from retrycheck.service.planner.handle import Planner
 from retrycheck.service.planner.limits import OVERDUE_FACTOR, compute_stall_limit
 from retrycheck.service.planner.messages import (
@@ -340,4 +341,5 @@ class RunExecution:
             self._is_base(),
             self._may_use_memos(),
             is_overdue=self._overrun_count > 0,
+            owners=scope.policy.owners if (scope := lease.details.policy_scope) else Owners(),
         )

@@ -17,9 +17,9 @@ _MAX_EXAMINED_COMPONENT_COUNT = 16
 
 # Returns the errors that the head gains if these components enter it.
 FindErrors = Callable[[Collection[str]], Awaitable[Sequence[Diagnostic]]]
-# Takes a model, the components that may change only their declarations, and the head's manifest.
+# Takes a model, the components that may change only their declarations, and the head.
 ValidateFiles = Callable[
-    [VerifiedFiles, Collection[str], bytes], Coroutine[None, None, list[Diagnostic]]
+    [VerifiedFiles, Collection[str], Head], Coroutine[None, None, list[Diagnostic]]
 ]
 
 
@@ -64,7 +64,7 @@ class Proposal:
     def _validate_model(self, names: frozenset[str]) -> asyncio.Task[list[Diagnostic]]:
         if names not in self._validations:
             model, restricted = self.build_model(names), self.select_restricted(names)
-            validation = self.validate_files(model, restricted, self.head.manifest)
+            validation = self.validate_files(model, restricted, self.head)
             self._validations[names] = asyncio.create_task(validation)
         return self._validations[names]
 

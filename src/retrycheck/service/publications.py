@@ -325,13 +325,14 @@ class PublicationService:
         )
 
     async def _validate_model(
-        self, files: VerifiedFiles, restricted_components: Collection[str], head_manifest: bytes
+        self, files: VerifiedFiles, restricted_components: Collection[str], head: Head
     ) -> list[Diagnostic]:
         if not files.manifest:
             return []
         frames = {blob.digest: blob.frame for blob in files.new_blobs}
         prefixes = sorted(map(get_component_prefix, restricted_components))
-        request = ValidateModel(files.manifest, frames, prefixes, head_manifest)
+        owners = head.policy.owners if head.policy else Owners()
+        request = ValidateModel(files.manifest, frames, prefixes, head.manifest, owners)
         diagnostics = await self._call_planner(files, lambda p: p.validate_model(request))
         if diagnostics is None:
             raise DamagedDataError("a stored file of the project is damaged; publish it again")

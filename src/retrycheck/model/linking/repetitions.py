@@ -162,6 +162,13 @@ def _extract_new_keys(part: Part, known_keys: set[str]) -> Part | None:
     return Part(encoded, part.location, None) if entries else None
 
 
+def map_optional_members(export: Export) -> dict[str, str | None]:
+    """Return the text or None of each member that a copy may omit, as a field's `namespace`."""
+    members = _normalize_export(export)
+    names = [f"{_FIELD_PREFIX}{name}.namespace" for name in getattr(export.topic, "fields", ())]
+    return {name: members.get(name) for name in (*_OMITTABLE_KEYS, *names)}
+
+
 def _normalize_export(export: Export) -> dict[str, str]:
     """Return each member and field as text, in which the order of a list does not show."""
     if export.procedure is not None:

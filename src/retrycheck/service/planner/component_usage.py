@@ -34,6 +34,10 @@ def get_subject(part: Part) -> tuple[str, str]:
     return part.fragment.section, part.fragment.name
 
 
+def get_component(part: Part) -> str:
+    return part.fragment.file.partition("/")[0]
+
+
 class Usage:
     """What some components declare and use.
 

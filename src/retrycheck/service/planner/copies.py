@@ -1,12 +1,11 @@
 """Leaves a copy of another component's topic or external out of the head.
 
 The first declarer so stays the only one, and can change its declaration. A copy is replaced with
-spaces, which keeps every position, and only if that leaves the hash of the model as it is.
+spaces, which keeps every line, and only if that leaves the hash of the model as it is.
 """
 
-import re
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 import yaml
@@ -14,12 +13,12 @@ import yaml
 from retrycheck.model.errors import InvalidModelError
 from retrycheck.model.linking.interfaces import ServiceInterface
 from retrycheck.model.syntax.parsing import Part
+from retrycheck.service.planner.component_usage import get_component
+from retrycheck.service.planner.erasure import erase_declarations
 
 _SECTIONS = ("topics", "externals")
 # Each further attempt loads the model.
 _MAX_ATTEMPT_COUNT = 64
-_TEXT_OF_LINE = re.compile(r"[^\r\n]+")
-_SEPARATOR = re.compile(r"\s*,")
 
 
 class Copy(NamedTuple):
@@ -44,11 +43,11 @@ def list_copies(
     for part in parts:
         if part.fragment.section in _SECTIONS:
             subject = part.fragment.section, part.fragment.name
-            declared[subject].setdefault(_get_component(part), []).append(part)
+            declared[subject].setdefault(get_component(part), []).append(part)
         elif isinstance(part.compiled, ServiceInterface):
             for topic in part.compiled.sources:
-                publishers[topic].add(_get_component(part))
-    known = {(_get_component(p), p.fragment.section, p.fragment.name) for p in head_parts}
+                publishers[topic].add(get_component(part))
+    known = {(get_component(p), p.fragment.section, p.fragment.name) for p in head_parts}
     copies = []
     for (section, name), declarers in declared.items():
         if (owner := owners.get(section, {}).get(name, "")) in declarers:
@@ -81,8 +80,9 @@ def remove_copies(
         group, attempt = groups.pop(), dict(changed)
         try:
             for file in {copy.file for copy in group}:
-                own = [copy for copy in group if copy.file == file]
-                attempt[file] = _erase_copies(attempt.get(file, files[file]).decode(), own).encode()
+                owners = {(c.section, c.name): c.owner for c in group if c.file == file}
+                text = attempt.get(file, files[file]).decode()
+                attempt[file] = erase_declarations(text, owners).encode()
             is_equal = hash_model({**files, **attempt}) == expected_hash
         except (InvalidModelError, UnicodeDecodeError, yaml.YAMLError):
             is_equal = False
@@ -91,32 +91,3 @@ def remove_copies(
         elif len(group) > 1:
             groups += group[: len(group) // 2], group[len(group) // 2 :]
     return changed
-
-
-def _get_component(part: Part) -> str:
-    return part.fragment.file.partition("/")[0]
-
-
-def _erase_copies(text: str, copies: Iterable[Copy]) -> str:
-    text = text.removeprefix("\ufeff")
-    owners = {(copy.section, copy.name): copy.owner for copy in copies}
-    for section, mapping, key, value in reversed(list(_iter_declarations(text))):
-        start, end = key.start_mark.index, value.end_mark.index
-        # An alias has the position of its anchor.
-        if (owner := owners.get((section, str(key.value)))) is None or end < start:
-            continue
-        if mapping.flow_style and (separator := _SEPARATOR.match(text, end)):
-            end = separator.end()
-        spaces = _TEXT_OF_LINE.sub(lambda match: " " * len(match[0]), text[start:end])
-        if not mapping.flow_style:
-            spaces = f"# The component {owner} declares {key.value!r}.{spaces.lstrip(' ')}"
-        text = text[:start] + spaces + text[end:]
-    return text
-
-
-def _iter_declarations(text: str) -> Iterator[tuple[str, yaml.MappingNode, yaml.Node, yaml.Node]]:
-    """Yield the section, its node, the key and the value of each, in the order of the file."""
-    for root in yaml.compose_all(text, Loader=yaml.CBaseLoader):
-        for section, mapping in root.value if isinstance(root, yaml.MappingNode) else ():
-            if section.value in _SECTIONS and isinstance(mapping, yaml.MappingNode):
-                yield from ((section.value, mapping, key, value) for key, value in mapping.value)

@@ -4,6 +4,7 @@ import msgspec
 
 from retrycheck.pipeline.interfaces import CacheEntry
 from retrycheck.schema.options import RunOptions
+from retrycheck.schema.policy import Owners
 from retrycheck.service.storage.reports import ReportPages
 from retrycheck.service.storage.runs import Ownership
 
@@ -44,6 +45,7 @@ class ExecuteRun(Request, frozen=True):
     may_use_snapshot: bool = True
     may_fork: bool = True
     is_overdue: bool = False
+    owners: Owners = Owners()
 
 
 class PreloadModel(Request, frozen=True):
@@ -74,6 +76,7 @@ class ValidateModel(Request, frozen=True):
     frames: dict[bytes, bytes]
     restricted_prefixes: list[str]
     head_manifest: bytes = b""
+    owners: Owners = Owners()
 
 
 class RemoveCopies(Request, frozen=True):

@@ -11,6 +11,7 @@ Without the scope `publish:PROJECT/*`, a component may declare only these:
   a service, if it is that service's only component.
 - A part of a topic or an external, if it is the only declarer, or has that part and a whole copy in
   the head. It may not copy an external that another has split over files.
+- A member that the other copies of a topic or an external omit, if the policy makes it their owner.
 - A field that the other copies of a topic lack, if it publishes the topic or nobody else does.
 - A fact of a topic or an external that another uses, if it is the only declarer. The holder of such
   a fact in the head may keep or weaken it while it uses the subject, and so may the holder of a
@@ -41,6 +42,7 @@ from retrycheck.model.syntax.nodes import (
 )
 from retrycheck.model.syntax.parsing import Part
 from retrycheck.model.syntax.reader import get_text
+from retrycheck.schema.policy import Owners
 from retrycheck.service.planner.component_usage import (
     SCOPE_HINT,
     Usage,
@@ -54,6 +56,7 @@ from retrycheck.service.planner.foreign_bounds import (
     iter_raised_item_counts,
 )
 from retrycheck.service.planner.foreign_facts import iter_foreign_facts, iter_implied_orders
+from retrycheck.service.planner.foreign_members import iter_added_members
 from retrycheck.service.planner.quotas import exceeds_quota
 
 _IMPOSED_HINT = (
@@ -71,7 +74,7 @@ _DELETABLE_MEMBERS = ("accept", "bookkeeping", "description", "initial", "on_mis
 
 
 def list_foreign_edits(
-    prefix: str, parts: Sequence[Part], head_parts: Sequence[Part]
+    prefix: str, parts: Sequence[Part], head_parts: Sequence[Part], owners: Owners | None = None
 ) -> list[Diagnostic]:
     """Return what the component whose file names start with `prefix` declares for others.
 
@@ -85,6 +88,7 @@ def list_foreign_edits(
         *_list_extensions(own, {*map(get_subject, others)} - _collect_kept_splits(own, head_parts)),
         *_iter_partial_copies(own, others, head_usage),
         *_iter_foreign_exemptions(own, others, head_parts),
+        *iter_added_members(own, others, head_parts, owners or Owners()),
         *_iter_foreign_fields(usage, other_usage, head_usage),
         *iter_raised_item_counts(usage, other_usage, head_usage),
         *_iter_foreign_services(usage, other_usage, head_usage),

@@ -1,0 +1,78 @@
+"""Finds what a copy adds to another's topic or external, and services that a policy reserves."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+
+from retrycheck.model.errors import Diagnostic
+from retrycheck.model.linking.interfaces import Export
+from retrycheck.model.linking.repetitions import map_optional_members
+from retrycheck.model.syntax.parsing import Part
+from retrycheck.schema.policy import Owners
+from retrycheck.service.planner.component_usage import SCOPE_HINT, get_component, get_subject
+
+# `_iter_foreign_exemptions` has the rule for these, if the head has both copies.
+_EXEMPTIONS = ("accept", "bounds")
+
+
+def iter_added_members(
+    own: Sequence[Part], others: Sequence[Part], head_parts: Sequence[Part], owners: Owners
+) -> Iterator[Diagnostic]:
+    """The linker takes the union of the copies, so one could add a mark that proofs trust.
+
+    If the head has both copies, either may be the owner's. A named `once_per` only demands more.
+    """
+    subjects = set(map(get_subject, own))
+    foreign, held = (_map_members(parts, subjects) for parts in (others, head_parts))
+    for part in own:
+        section, name = subject = get_subject(part)
+        export, owner = part.compiled, getattr(owners, section, {}).get(name)
+        if subject not in foreign or not isinstance(export, Export) or owner == get_component(part):
+            continue
+        known = foreign[subject] | held.get(subject, {})
+        is_demand = export.effect is not None and export.effect.once_per != "step"
+        allowed = (*_EXEMPTIONS, *(["once_per"] if is_demand else ())) if subject in held else ()
+        for member, value in sorted(map_optional_members(export).items()):
+            # A field that the others lack is new, with its namespace.
+            is_new_field = member.startswith("fields.") and member not in foreign[subject]
+            if value not in (None, known.get(member)) and not (is_new_field or member in allowed):
+                message = (
+                    f"another component declares `{section}.{name}`, and this token may not add "
+                    f"`{member}` to it"
+                )
+                hint = f"let its owner declare that, {SCOPE_HINT}"
+                yield Diagnostic("invalid-value", message, hint, part.location)
+
+
+def _map_members(
+    parts: Iterable[Part], subjects: set[tuple[str, str]]
+) -> dict[tuple[str, str], dict[str, str | None]]:
+    members = defaultdict[tuple[str, str], dict[str, str | None]](dict)
+    for part in parts:
+        if (subject := get_subject(part)) in subjects and subject[0] in ("topics", "externals"):
+            known = members[subject]
+            if isinstance(part.compiled, Export):
+                for name, value in map_optional_members(part.compiled).items():
+                    known[name] = known.get(name) or value
+    return dict(members)
+
+
+def list_reserved_services(parts: Iterable[Part], owners: Mapping[str, str]) -> list[Part]:
+    """Return the parts of services that `owners` gives to another component than theirs."""
+    return [
+        part
+        for part in parts
+        if part.fragment.section == "services"
+        and owners.get(part.fragment.name) not in (None, get_component(part))
+    ]
+
+
+def iter_taken_services(
+    reserved: Iterable[Part], head_parts: Iterable[Part], owners: Mapping[str, str]
+) -> Iterator[Diagnostic]:
+    """A component keeps a service that it had in the head before the policy named an owner."""
+    held = {(get_component(part), get_subject(part)) for part in head_parts}
+    for part in reserved:
+        if (get_component(part), get_subject(part)) not in held:
+            name = part.fragment.name
+            message = f"the policy gives the service `{name}` to the component {owners[name]}"
+            yield Diagnostic("duplicate-key", message, "choose another name", part.location)
