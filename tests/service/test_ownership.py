@@ -9,6 +9,7 @@ import pytest
 
 from retrycheck.model.errors import InvalidModelError
 from retrycheck.model.syntax.parsing import parse_file
+from retrycheck.schema.policy import Owners
 from retrycheck.service.planner.ownership import list_foreign_edits, list_imposed_edits
 from retrycheck.service.planner.session import PlannerMemory, PlannerSession
 from retrycheck.service.storage.runs import Ownership
@@ -279,6 +280,7 @@ def test_damaged_head_excuses_no_foreign_edit():
     run = SimpleNamespace(
         manifest=b"run", head_manifest=b"head", frames={}, ownership=Ownership("mail", ["mail"])
     )
+    run.owners = Owners()
     with pytest.raises(InvalidModelError, match="this token may not"):
         asyncio.run(PlannerSession(mock.Mock(), PlannerMemory(files=Files()))._check_ownership(run))
 

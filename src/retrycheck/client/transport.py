@@ -45,13 +45,17 @@ class Request(NamedTuple):
 
 
 class _Server:
-    """`retry_time` is the earliest time of the next attempt."""
+    """`retry_time` is the earliest time of the next attempt.
+
+    The server `is_rejected` if the client did not accept its last certificate or reply.
+    """
 
     def __init__(self, url: str, is_configured: bool = True) -> None:
         self.is_configured = is_configured
         self.connection = Connection(url)
         self.url = self.connection.url
         self.retry_time = -math.inf
+        self.is_rejected = False
         self.failure_count = 0
         self._timeout_count = 0
 
@@ -72,11 +76,6 @@ class _Server:
         except TimeoutError:
             self._timeout_count += 1
             raise
-        except DeadlineError:
-            raise
-        except ServiceError as error:
-            # The certificate may lack the name under which the server is announced.
-            raise error if self.is_configured else ConnectionError(str(error)) from None
 
     def postpone(self, retry_after_seconds: float) -> None:
         """Back off. The jitter spreads the retries of clients that were refused together."""
@@ -168,6 +167,16 @@ class Transport:
         except OSError as error:
             server.postpone(0.0)
             return f"cannot reach {server.url}: {error}"
+        except DeadlineError:
+            raise
+        except ServiceError as error:
+            # Its certificate may have expired, or lack the name under which it is announced.
+            server.is_rejected = True
+            if all(each.is_rejected for each in self._servers if each.is_configured):
+                raise
+            server.postpone(0.0)
+            return f"cannot reach {server.url}: {error}"
+        server.is_rejected = False
         record_status(response.status)
         self._learn_servers(server, response.headers.get(SERVERS_HEADER.lower(), ""))
         if (
