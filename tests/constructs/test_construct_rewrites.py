@@ -37,6 +37,18 @@ PINNED_NAMES = {
     "add_directory_calls": "shared_ledger_key_bug early_unassign_bug ignored_flag_bug",
     "derive_provider_keys": "",
     "derive_row_keys": "copy_twin key_read_from_row_bug",
+    "add_redundant_indexes": (
+        "status_twin echo_loop_bug operator_resend_bug charge_then_ignored_insert_bug "
+        "charge_before_lost_claim_twin early_return_bug duplicate_key_taken_for_own_bug"
+    ),
+    "merge_topics": (
+        "pass_through_caller_bug two_topics_during_migration_bug void_before_booking_bug "
+        "shared_ledger_key_bug cancel_and_ship_bug early_unassign_bug pickup_fee_bug"
+    ),
+    "merge_handlers": (
+        "shared_inbox_delivery_id_bug worker_inserts_late_bug one_sided_join_bug "
+        "shared_ledger_key_bug replay_after_two_bug"
+    ),
     "add_dead_letters": "retry_topic_same_inbox_bug",
     "make_transactional": "refund_bug retry_topic_control",
     "make_durable": (
@@ -61,8 +73,11 @@ def iter_sampled_paths(rewrite):
 def check_rewritten_case(rewrite, path, names):
     """Return the verdicts of `names`, or none if `rewrite` does not apply to the model."""
     case = read_case(path)
-    if not (names and getattr(construct_rewrites, rewrite)(case)):
+    if not (names and (result := getattr(construct_rewrites, rewrite)(case))):
         return []
+    if rewrite == "merge_handlers":
+        pairs = (name.split("/") for name in names)
+        names = [f"{result.get(name, name)}/{requirement}" for name, requirement in pairs]
     try:
         load_document(case.document)
     except InvalidModelError as error:

@@ -142,7 +142,7 @@ def declare_facts(slice_, paths, is_ordered):
             values[section, name, attribute] = "new_pool"
             values["pools", "new_pool", "concurrency"] = "unbounded"
             continue
-        path = (section, name, "redelivery_after_drop" if attribute == "preset" else attribute)
+        path = (section, name, attribute)
         is_strict = is_ordered and attribute in ("ordering", "publish_order", "after_failure")
         values[path] = resolve_fact({}, path, "must" if is_strict else "may")
     return add_facts(slice_, [Fact(path, value) for path, value in values.items()])

@@ -131,7 +131,7 @@ def test_every_fact_value_is_generated(documents):
         (section, attribute, str(value))
         for (section, attribute), definition in FACTS.items()
         for value in (*definition.choices, *FACT_VALUES.get(section, {}).get(attribute, ()))
-        if not definition.is_partial
+        if definition.operation_kinds and not definition.is_partial
     }
     assert expected - generated == set()
     assert any(not get_fact_paths(document) for document in documents)

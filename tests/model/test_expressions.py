@@ -167,4 +167,4 @@ def test_binding_may_be_defined_on_some_paths_and_once_on_each():
           then: [{let: {total: 0}}, {return: ok}]
         - let: {total: fee + extra}"""
     )
-    assert steps[-1].bindings == (("total", Binary("+", Binding("fee"), Binding("extra"))),)
+    assert steps[-1].bindings == (("total#2", Binary("+", Binding("fee"), Binding("extra"))),)

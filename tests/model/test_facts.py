@@ -35,6 +35,7 @@ NAMES = {
     "externals": "psp",
 }
 KEY = KeyFields(("order_id",))
+GROUP_KEY = KeyFields(("order_id",), is_per_operation=True)
 AT_LEAST_ONCE = {"delivery": "at_least_once"}
 RETRY = {**AT_LEAST_ONCE, "message_expiry": "assumed_excluded"}
 REDRIVE = {**AT_LEAST_ONCE, "after_failure": "requeue", "dead_letter_loss": "assumed_excluded"}
@@ -113,7 +114,7 @@ def test_duration_is_in_seconds(text, seconds):
         (
             "operations",
             "{broker: kafka, key: order_id, acknowledge: after_handler, on_failure: retry}",
-            {**RETRY, **CONSUMER_GROUP, "after_failure": "block", "routing": KEY},
+            {**RETRY, **CONSUMER_GROUP, "after_failure": "block", "routing": GROUP_KEY},
         ),
         (
             "operations",
@@ -128,7 +129,7 @@ def test_duration_is_in_seconds(text, seconds):
         (
             "operations",
             "{broker: sqs_fifo, on_failure: dead_letter}",
-            {"delivery": "best_effort", "redelivery_after_drop": "excluded"},
+            {"delivery": "best_effort"},
         ),
         (
             "operations",
@@ -215,7 +216,11 @@ def test_fact_that_contradicts_preset_of_another_file_is_an_error(
 
 def test_explicit_fact_fills_in_what_preset_leaves_open():
     entry = "{preset: {broker: kafka, key: order_id}, delivery: at_least_once}"
-    assert load_entry("operations", entry) == {**AT_LEAST_ONCE, **CONSUMER_GROUP, "routing": KEY}
+    assert load_entry("operations", entry) == {
+        **AT_LEAST_ONCE,
+        **CONSUMER_GROUP,
+        "routing": GROUP_KEY,
+    }
 
 
 def test_unknown_broker_gets_every_product_and_no_spelling_suggestion():

@@ -1,5 +1,10 @@
 # For the code of each lint, a faulty model whose `obligation` is proven without that lint.
 # `rewrite` is one of tests/support/rewrites.py.
+aborted-record: {model: constructs/cases/kafka_aborted_record_bug, obligation: rating.rate/idempotency}
+affected-rows: {model: constructs/cases/mysql_changed_rows_bug, obligation: dispatch.book/recoverability}
+late-signal: {model: constructs/cases/workflow_late_signal_bug, obligation: cabins.confirm/recoverability}
+null-argument: {model: constructs/cases/derived_null_argument_bug, obligation: wallet.credit/idempotency}
+signal-before-write: {model: constructs/cases/workflow_signal_before_write_bug, obligation: lab.receive/recoverability}
 aliased-row: {model: bugs/races/transfer_to_same_account/two_reads_bug, obligation: bank.transfer/race_freedom}
 aliased-table: {model: constructs/cases/unique_index_two_keys_bug, obligation: port.record_payment/race_freedom}
 blind-compensation: {model: bugs/lost_work/effect_without_fence_row/hold_bug, obligation: orders.place/recoverability}

@@ -141,7 +141,9 @@ def test_stale_attempt_frees_its_member(handoff):
 @pytest.mark.parametrize("after_failure", ["block", "requeue"])
 def test_later_input_waits_for_the_earlier_one(after_failure):
     runtime = "topics: {events: {publish_order: preserved, ordering: total}}"
-    slice_ = build_subscriber(f"after_failure: {after_failure}", runtime, inputs=2)
+    runtime += ", pools: {workers: {handoff: exclusive}}"
+    facts = f"pool: workers, after_failure: {after_failure}"
+    slice_ = build_subscriber(facts, runtime, inputs=2)
     driver = Driver(slice_, scenario_index=TWO_INPUTS)
     assert not driver.is_enabled("deliver 1")
     assert driver.run("deliver 0").is_enabled("deliver 1")

@@ -240,3 +240,106 @@ def make_transactional(case):
     for operation in operations:
         get_subscription(operation)["transactional"] = True
     return bool(operations)
+
+
+def add_redundant_indexes(case):
+    """Give each table that allows it a unique index on a value that its key determines."""
+    is_changed = False
+    for table, _, steps in _iter_tables(case):
+        inserts = [step for step in steps if "insert" in step]
+        if (
+            not inserts
+            or table.get("initial") != "absent"
+            or not {"unique", "retention", "unique_indexes"}.isdisjoint(table)
+            or any("delete" in step or step.get("on_conflict") == "update" for step in steps)
+            or any("fresh()" in str(step["key"]) for step in inserts)
+        ):
+            continue
+        is_changed, table["unique_indexes"] = True, {"by_digest": "digest_x"}
+        table["columns"] = (table.get("columns") or {}) | {"digest_x": "string"}
+        for step in inserts:
+            parts = ", ".join(map(_format_operand, convert_to_list(step["key"])))
+            step["values"] = (step.get("values") or {}) | {"digest_x": f"derive(digest, {parts})"}
+    return is_changed
+
+
+def _group_compatible_topics(case):
+    """Return the largest group of topics with one identity, no facts and no conflicting field."""
+    facts = (case.document.get("runtime") or {}).get("topics") or {}
+    groups = []
+    for name, topic in case.document.get("topics", {}).items():
+        is_plain = topic.keys() <= {"fields", "identity", "description"}
+        is_unordered = facts.get(name, {"ordering": "none"}) == {"ordering": "none"}
+        if is_plain and is_unordered and "message" not in topic["fields"]:
+            for group in groups:
+                if all(_can_share_topic(topic, other) for other in group.values()):
+                    group[name] = topic
+                    break
+            else:
+                groups.append({name: topic})
+    return max(groups, key=len, default={})
+
+
+def _can_share_topic(topic, other):
+    shared = topic["fields"].keys() & other["fields"].keys()
+    return convert_to_list(topic["identity"]) == convert_to_list(other["identity"]) and all(
+        topic["fields"][name] == other["fields"][name] for name in shared
+    )
+
+
+def merge_topics(case):
+    """Make several topics the types of one, whose identity includes the type."""
+    topics = _group_compatible_topics(case)
+    if len(topics) < 2 or "dead_letters" in json.dumps(case.document):
+        return False
+    first, *others = topics.values()
+    common = {n: t for n, t in first["fields"].items() if all(n in o["fields"] for o in others)}
+    for name in topics:
+        del case.document["topics"][name]
+        ((case.document.get("runtime") or {}).get("topics") or {}).pop(name, None)
+    case.document["topics"]["merged_x"] = {
+        "fields": common,
+        "identity": [*convert_to_list(first["identity"]), "message"],
+        "messages": {
+            name: {field: item for field, item in topic["fields"].items() if field not in common}
+            for name, topic in topics.items()
+        },
+    }
+    for step in case.list_steps():
+        if step.get("publish") in topics:
+            step.update(publish="merged_x", message=step["publish"])
+    for operation in case.list_operations():
+        if "subscribe" in operation and get_subscription(operation)["topic"] in topics:
+            subscription = operation["subscribe"]
+            subscription.update(topic="merged_x", messages=subscription["topic"])
+    return True
+
+
+def merge_handlers(case):
+    """Apply `merge_topics`, and let one operation of each service handle several types.
+
+    The first of the merged subscribers keeps its name. Returns that name for each of the others.
+    """
+    renamed = {}
+    if not merge_topics(case):
+        return renamed
+    facts = (case.document.get("runtime") or {}).get("operations") or {}
+    for service_name, service in case.document["services"].items():
+        operations, handlers = service.get("operations", {}), {}
+        for name, operation in operations.items():
+            is_plain = operation.keys() <= {"subscribe", "steps", "description"}
+            if is_plain and operation.get("subscribe", {}).keys() == {"topic", "messages"}:
+                handlers.setdefault(operation["subscribe"]["messages"], name)
+        names = [f"{service_name}.{name}" for name in handlers.values()]
+        entries = [facts.get(name, {}) for name in names]
+        if len(handlers) < 2 or any(entry != entries[0] for entry in entries):
+            continue
+        cases = {message: operations.pop(name)["steps"] for message, name in handlers.items()}
+        operations[names[0].partition(".")[2]] = {
+            "subscribe": {"topic": "merged_x", "messages": list(cases)},
+            "steps": {"match": "input.message", "cases": cases},
+        }
+        for name in names[1:]:
+            facts.pop(name, None)
+            renamed[name] = names[0]
+    return renamed

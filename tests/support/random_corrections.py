@@ -21,6 +21,7 @@ PROFILED_FACTS = (
     "concurrency",
     "handoff",
     "ordering",
+    "redelivery_after_drop",
 )
 BROKERS = ("kafka", "sqs_standard", "sqs_fifo", "rabbitmq", "pubsub")
 
@@ -43,7 +44,11 @@ def _register_fact(section, attribute, choices):
 
 
 for (_section, _attribute), _definition in FACTS.items():
-    if _attribute not in PROFILED_FACTS and not _definition.is_partial:
+    if (
+        _attribute not in PROFILED_FACTS
+        and _definition.operation_kinds
+        and not _definition.is_partial
+    ):
         _register_fact(_section, _attribute, _definition.choices)
 
 
@@ -59,6 +64,7 @@ def declare_preset(target):
     }
     kept = {name: value for name, value in settings.items() if target.rng.random() < 0.7}
     facts["preset"] = {"broker": broker, **kept}
+    facts["redelivery_after_drop"] = "excluded" if broker == "sqs_fifo" else "possible"
 
 
 @register_extension(0.25, "FieldType.minimum FieldType.maximum")

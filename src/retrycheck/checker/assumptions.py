@@ -2,8 +2,11 @@
 
 from collections.abc import Iterator
 
+from retrycheck.analysis.data_flows import get_data_flow
 from retrycheck.analysis.key_patterns import KeyAnalysis, has_call_result
+from retrycheck.analysis.unchanged_rows import can_match_unchanged, uses_result
 from retrycheck.lints.losses.coarse_keys import iter_shareable_keys
+from retrycheck.model.constructs.topics import TRANSACTION_OUTBOX
 from retrycheck.model.steps import (
     Call,
     Delete,
@@ -17,6 +20,7 @@ from retrycheck.model.steps import (
     Step,
     Update,
     Write,
+    get_step_target,
     iter_steps,
 )
 from retrycheck.premises.premises import get_sending_step
@@ -36,7 +40,7 @@ def list_assumptions(slice_: Slice, proof: LocalResult) -> tuple[Assumption, ...
     codes = {*_iter_goal_codes(slice_, proof), *_iter_fact_codes(slice_, proof)}
     keys = KeyAnalysis((slice_.operation, *slice_.peers), slice_.tables)
     for step in iter_steps(slice_.operation.steps):
-        codes.update(_iter_step_codes(slice_, step))
+        codes.update(_iter_step_codes(slice_, step), _iter_client_codes(slice_, step))
         if isinstance(step, Insert) and has_call_result(
             keys.describe_key(slice_.operation, step.key)
         ):
@@ -118,3 +122,16 @@ def _iter_step_codes(slice_: Slice, step: Step) -> Iterator[AssumptionCode]:
                 yield "distinct-provider-keys"
         if external.failed_outcomes and is_recoverability:
             yield "failures-end"
+
+
+def _iter_client_codes(slice_: Slice, step: Step) -> Iterator[AssumptionCode]:
+    """Yield what the default of an outside system does not provide for `step`."""
+    if isinstance(step, Publish) and (step.outbox or "").partition(".")[2] == TRANSACTION_OUTBOX:
+        yield "committed-reads"
+    is_work = isinstance(step, Insert) and not step.bookkeeping
+    if is_work and slice_.tables[get_step_target(step)].role == "signal":
+        yield "kept-signals"
+    if isinstance(step, Insert | Update) and step.binding:
+        flow, fields = get_data_flow(slice_.operation), slice_.operation.input.fields
+        if can_match_unchanged(flow, step, fields) and uses_result(flow, step):
+            yield "matched-rows"

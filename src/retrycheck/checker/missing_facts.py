@@ -62,7 +62,7 @@ class MissingFactFinder:
                 # The report replays it on `slice_`, where a `stale` action may not be enabled.
                 if violation and _is_counterexample(slice_, "may", violation):
                     groups, trace = others, violation
-            paths = {_get_declarable_path(path) for group in groups for path in group}
+            paths = {path for group in groups for path in group}
             return MissingFacts(
                 tuple(sorted(paths)), _declare_facts(slice_, groups, is_ordered), trace
             )
@@ -124,10 +124,6 @@ def _group_absent_facts(slice_: Slice, operation: Operation) -> list[_Group]:
         if path in own_paths and not is_unnamed and not is_replay_path(path):
             groups.setdefault(_GROUP_NAMES.get(path[2], path), []).append(path)
     return list(groups.values())
-
-
-def _get_declarable_path(path: FactPath) -> FactPath:
-    return (path[0], path[1], "preset") if get_definition(path).is_partial else path
 
 
 def _declare_facts(slice_: Slice, groups: list[_Group], is_ordered: bool) -> Slice:

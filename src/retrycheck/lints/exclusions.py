@@ -19,6 +19,7 @@ from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.lints.projections import has_early_snapshot
 from retrycheck.model.expressions import InputField
 from retrycheck.model.steps import Call, PrefixRead, Read, Step, Write, get_step_target
+from retrycheck.model.type_channels import remove_type_suffixes
 from retrycheck.relations.index import Relations
 from retrycheck.schema.facts import Fact, FactPath, FactValue, KeyFields
 from retrycheck.schema.requirements import get_service_name
@@ -99,7 +100,8 @@ def _iter_exclusions(
             for field in routing.key
         )
     )
-    if contender == name and isinstance(pool, str) and routing and is_routed:
+    is_own = remove_type_suffixes(contender) == remove_type_suffixes(name)
+    if is_own and isinstance(pool, str) and routing and is_routed:
         yield {
             ("operations", name, "pool"): pool,
             ("operations", name, "routing"): routing,

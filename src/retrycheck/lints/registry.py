@@ -10,6 +10,9 @@ from retrycheck.lints.aliased_tables import iter_aliased_tables
 from retrycheck.lints.call_cycles import iter_call_cycles, iter_lock_cycles
 from retrycheck.lints.chains import Chains
 from retrycheck.lints.compensations import iter_blind_compensations
+from retrycheck.lints.constructs.client_settings import iter_aborted_records, iter_affected_rows
+from retrycheck.lints.constructs.derived_nulls import iter_null_arguments
+from retrycheck.lints.constructs.signals import iter_early_signals, iter_late_signals
 from retrycheck.lints.consumed_values import iter_allocated_numbers, iter_late_resets
 from retrycheck.lints.crossed_copies import iter_crossed_copies
 from retrycheck.lints.crossed_decisions import iter_crossed_decisions
@@ -180,6 +183,8 @@ ANALYSES: tuple[Analysis[Any], ...] = (
         Lint("lagging-read", iter_lagging_reads),
         Lint("early-query", iter_early_queries),
         Lint("early-job", iter_early_jobs),
+        Lint("signal-before-write", iter_early_signals),
+        Lint("late-signal", iter_late_signals),
     ),
     Analysis(
         _get_relations,
@@ -189,6 +194,9 @@ ANALYSES: tuple[Analysis[Any], ...] = (
         _get_relations,
         Lint("large-expression", iter_large_expressions),
         Lint("aliased-table", iter_aliased_tables),
+        Lint("null-argument", iter_null_arguments),
+        Lint("aborted-record", iter_aborted_records),
+        Lint("affected-rows", iter_affected_rows),
         Lint("unwritten-row", iter_unwritten_rows),
         Lint("repeated-transition", iter_repeated_transitions),
         Lint("recurring-payment", iter_recurring_payments),

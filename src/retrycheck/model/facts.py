@@ -18,7 +18,8 @@ class FactDefinition:
     A value is one of `choices`, or of the form `argument`; a duration is in seconds. An absent
     fact has `may_value` in the may semantics and `must_value` in the must semantics. These are
     `None` where no declarable value has that meaning: see docs/semantics.md. `operation_kinds`
-    lists the operations that the fact can affect. A partial fact comes only from a preset.
+    lists the operations whose slices the fact can affect, and is empty if only lints read it.
+    A partial fact comes only from a preset.
     """
 
     section: str
@@ -145,11 +146,28 @@ _DEFINITIONS = (
         "redelivery_after_drop",
         "Whether an input that was dropped can be delivered again.",
         _SUBSCRIBERS,
-        is_partial=True,
     ),
     _define_marker("message_expiry", "`delivery` holds only if no message expires."),
     _define_marker("dead_letter_loss", "`delivery` holds only if no dead letter is lost."),
     _define_marker("share_group", "The facts of `kafka` hold only for a consumer group."),
+    FactDefinition(
+        "operations",
+        "isolation_level",
+        "Whether a Kafka consumer also gets the records of aborted transactions.",
+        ("read_uncommitted", "read_committed"),
+        may_value="read_uncommitted",
+        must_value="read_committed",
+        operation_kinds=(),
+    ),
+    FactDefinition(
+        "services",
+        "affected_rows",
+        "Whether MySQL counts the rows that a write has changed, or those that it has matched.",
+        ("changed", "matched"),
+        may_value="changed",
+        must_value="matched",
+        operation_kinds=(),
+    ),
     FactDefinition(
         "pools",
         "concurrency",

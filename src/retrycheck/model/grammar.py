@@ -404,6 +404,7 @@ _STEP_KEYS: dict[str, dict[str, Key]] = {
         "signal": Key(Leaf.NAME, "Signals this `durable` operation of the service.", True),
         "name": Key(Leaf.NAME, "The signal, as in `wait`.", True),
         "key": Key(_EXPRESSIONS, "The identity of the input that gets the signal.", True),
+        "as": Key(Leaf.NAME, "Binds whether the signal came before the timeout of its `wait`."),
     },
     "return": {
         "return": Key(Leaf.NAME, "Acknowledges or answers the input with this status.", True),

@@ -93,6 +93,17 @@ def freeze_preset(section: str, preset: Preset) -> dict[str, FactValue | Preset]
     return {"preset": preset} if preset.broker in ("kafka", "sqs_fifo") else {"ordering": "none"}
 
 
+def freeze_preset_facts(
+    section: str, preset: Preset, facts: dict[str, FactValue]
+) -> dict[str, FactValue]:
+    """Return the sorted `facts` of an entry, as the first release that hashed them had them."""
+    frozen = {n: KeyFields(v.key) if isinstance(v, KeyFields) else v for n, v in facts.items()}
+    can_follow_drop = facts.get("delivery", "best_effort") == "best_effort"
+    if (section, preset.broker) == ("operations", "sqs_fifo") and can_follow_drop:
+        frozen["redelivery_after_drop"] = "excluded"
+    return dict(sorted(frozen.items()))
+
+
 def _define_frozen_class(source: type[Value], released_count: int) -> tuple[Any, list[str]]:
     """Return a class that encodes the frozen form of `source`, and its nested fields."""
     names = source.__struct_fields__
@@ -117,6 +128,8 @@ def _freeze_value(value: Any) -> Any:
     if value_type in _FROZEN_CLASSES:
         frozen_class, nested_names = _FROZEN_CLASSES[value_type]
         frozen = frozen_class(*astuple(value))
+        if value_type is declarations.FieldType:
+            frozen.message_types = ()  # Earlier releases did not hash it.
         for name in nested_names:
             if member := getattr(frozen, name):
                 setattr(frozen, name, _freeze_value(member))

@@ -4,12 +4,14 @@ A preset supplies only what holds under every configuration that it leaves open,
 setting can change a verdict only to unknown. The reasons are:
 
 - `kafka`: a partition is ordered and has one consumer in a group, which chooses when to commit.
+  Each group assigns the partitions on its own.
 - `kafka_share`: members share each partition, and a released record blocks no other. The broker
   archives a record at its delivery limit, by default 5.
 - `nats_jetstream`: a message is sent again after `AckWait`, until `MaxDeliver`. `AckAll` can
   acknowledge a message that has failed.
 - `sqs_standard`: a message can arrive twice and out of order.
 - `sqs_fifo`: messages are ordered within a group, but one receive can return several of them.
+  A producer's repeat is dropped only for five minutes, so a copy can follow a dead letter.
 - `rabbitmq`: a message is sent again if the connection ends before its acknowledgement or its
   reject arrives. Several consumers, priorities and requeueing each change the order.
 - `pubsub`: order needs an ordering key, a subscription setting, and publishers in one region.
@@ -58,6 +60,7 @@ class Broker:
     retry_blocks: bool = False
     has_idempotent_producer: bool = False
     has_delivery_limit: bool = False
+    has_transactions: bool = False
 
 
 _LATE_REDELIVERY: _Facts = {"redelivery_after_drop": "possible"}
@@ -70,6 +73,7 @@ BROKERS = {
         keyed_facts={"topics": "ordering", "operations": "routing"},
         retry_blocks=True,
         has_idempotent_producer=True,
+        has_transactions=True,
     ),
     "kafka_share": Broker(
         "Apache Kafka share groups",
@@ -87,7 +91,6 @@ BROKERS = {
     ),
     "sqs_fifo": Broker(
         "Amazon SQS FIFO queues",
-        {"operations": {"redelivery_after_drop": "excluded"}},
         keyed_facts={"topics": "ordering"},
     ),
     "rabbitmq": Broker(
@@ -144,6 +147,8 @@ def expand_preset(section: str, preset: Preset, declared: _Facts) -> tuple[_Fact
         for attribute, value in implied.items()
         if stated.get(attribute, value) != value
     }
+    if section == "operations" and preset.key:
+        implied["routing"] = KeyFields(preset.key, is_per_operation=True)
     facts = implied | declared
     if (delivery := DELIVERIES.get(str(facts.get("delivery")))) is not None:
         facts.pop("redelivery", None)

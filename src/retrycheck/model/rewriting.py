@@ -7,6 +7,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from retrycheck.model.expressions import Binary, Expression, Unary
+from retrycheck.model.intent import OperationCounts
 from retrycheck.model.steps import BLOCK_MEMBERS, Step, map_steps
 
 # The index of a step that is inserted, until `renumber_steps` gives it its own.
@@ -38,6 +39,27 @@ def map_expressions(step: Step, convert: Callable[[Expression], Expression]) -> 
 
     names = (name for name in _EXPRESSION_MEMBERS if hasattr(step, name))
     return replace(step, **{name: convert_member(getattr(step, name)) for name in names})
+
+
+def map_count_expressions(
+    counts: OperationCounts, convert: Callable[[int | None, Expression], Expression]
+) -> OperationCounts:
+    """`convert` gets the `index` of the count with each of its expressions."""
+    return OperationCounts(
+        tuple(
+            replace(
+                each,
+                key=tuple(convert(each.index, part) for part in each.key),
+                amount=convert(each.index, each.amount),
+                when=each.when and convert(each.index, each.when),
+            )
+            for each in counts.counts
+        ),
+        tuple(
+            replace(key, values=tuple(convert(key.index, value) for value in key.values))
+            for key in counts.effect_keys
+        ),
+    )
 
 
 def map_operands(value: Expression, convert: Callable[[Expression], Expression]) -> Expression:

@@ -367,6 +367,12 @@ def ignores_rejection(steps: tuple[Step, ...], call: Call) -> bool:
     return not call.binding or BindingMember(call.binding, "outcome") not in iter_nodes(expressions)
 
 
+def list_bound_names(step: Step) -> list[str]:
+    if isinstance(step, Let):
+        return [name for name, _ in step.bindings]
+    return [binding] if (binding := getattr(step, "binding", None)) else []
+
+
 def get_step_target(step: Step) -> str:
     """Return the table, topic, external or callee of `step`, or an empty string."""
     if isinstance(step, TableStatement | PrefixRead):

@@ -5,10 +5,8 @@ produces new keys, and the cost of planning a run is proportional to what its ed
 """
 
 import itertools
-import operator
-from collections.abc import Collection, Generator, Hashable, Iterable, Iterator, Sequence, Set
+from collections.abc import Collection, Generator, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -16,14 +14,15 @@ from msgspec.structs import replace
 
 from retrycheck.analysis.footprints import compute_footprint
 from retrycheck.lints.queries import (
-    Query,
     ServiceQueries,
     iter_query_hazards,
 )
 from retrycheck.model.declarations import Model, Service
 from retrycheck.model.linking.indexes import find_replaced_keys
 from retrycheck.model.lists import is_padding
-from retrycheck.planner.forked_queries import QueryJob, iter_query_jobs, iter_query_results
+from retrycheck.planner.derivations import Derivation, select_readers, update_queries
+from retrycheck.planner.forked_queries import iter_query_jobs, iter_query_results
+from retrycheck.planner.typed_hazards import TypedPlan, build_typed_plan, find_changed_services
 from retrycheck.premises.checks import Check, Layers, SharedSlice
 from retrycheck.premises.composed_checks import ComposedCheck
 from retrycheck.premises.contexts import (
@@ -60,7 +59,7 @@ from retrycheck.schema.options import RunOptions, is_selected
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import compute_digest
 from retrycheck.slices.slices import Slice
-from retrycheck.slices.values import Hazard
+from retrycheck.slices.values import Hazard, merge_hazards
 
 # Plans of services that no kept run uses. A later push to the same pull request may use them.
 _MAX_SPARE_PLAN_COUNT = 300
@@ -206,18 +205,6 @@ class ServicePlan:
         return member
 
 
-class _Derivation(NamedTuple):
-    """What the plan of one service follows from.
-
-    `context_reads` decide its context but for the hazards of `queries`, whose reads are a subset of
-    `query_reads`.
-    """
-
-    context_reads: Set[Subject] = frozenset()
-    queries: ServiceQueries = {}
-    query_reads: Set[Subject] = frozenset()
-
-
 @dataclass(frozen=True, eq=False)
 class RunPlan:
     """The service plans of one run.
@@ -229,8 +216,9 @@ class RunPlan:
     options: RunOptions
     derived: DerivedRelations
     services: dict[str, ServicePlan] = field(default_factory=dict)
-    derivations: dict[str, _Derivation] = field(default_factory=dict)
+    derivations: dict[str, Derivation] = field(default_factory=dict)
     settling_ids: dict[str, set[str]] = field(default_factory=dict)
+    typed: TypedPlan | None = None
 
     def list_member_services(self, premise: Premise) -> Collection[str]:
         channel = premise.channel
@@ -292,6 +280,7 @@ class Planner:
         changes = find_changes(parent.index.relations, index.relations) if parent else set()
         derived = DerivedRelations(index.relations, parent.derived if parent else None, changes)
         parent = parent or RunPlan(index, options, derived)
+        typed = yield from build_typed_plan(index, parent.typed)
         plan = RunPlan(
             index,
             options,
@@ -299,11 +288,13 @@ class Planner:
             parent.services.copy(),
             parent.derivations.copy(),
             parent.settling_ids.copy(),
+            typed,
         )
         # The contexts of `stale` are built again, and only the lints of the others in `names`.
         stale = model.services.keys() - (parent.services if parent.options == options else ())
-        stale.update(_select_readers(parent.derivations, "context_reads", changes))
-        names = stale.union(_select_readers(parent.derivations, "query_reads", changes))
+        stale.update(select_readers(parent.derivations, "context_reads", changes))
+        stale |= find_changed_services(parent.typed, typed)
+        names = stale.union(select_readers(parent.derivations, "query_reads", changes))
         for name in names:
             plan.services.pop(name, None)
             plan.derivations.pop(name, None)
@@ -311,7 +302,7 @@ class Planner:
             plan.settling_ids.pop(name, None)
         profiles = index.relations.profiles
         ordered = _sort_services(index, names & profiles.keys())
-        old = {name: parent.derivations.get(name, _Derivation()) for name in ordered}
+        old = {name: parent.derivations.get(name, Derivation()) for name in ordered}
         jobs = {
             name: list(iter_query_jobs(profiles[name], each.queries, changes & each.query_reads))
             for name, each in old.items()
@@ -329,9 +320,7 @@ class Planner:
                 for name, (context, _) in drafts.items()
             ]
             for name, derivation in old.items():
-                updated = yield from _update_queries(
-                    profiles[name], derivation, jobs[name], results
-                )
+                updated = yield from update_queries(profiles[name], derivation, jobs[name], results)
                 if name in stale or _have_other_hazards(derivation.queries, updated.queries):
                     draft = drafts.get(name) or _build_draft(plan, name)
                     self._plan_service(plan, name, draft, updated)
@@ -378,11 +367,13 @@ class Planner:
             yield [self._get_service_plan(plan, n, _build_draft(plan, n)[0], ()) for n in names]
 
     def _plan_service(
-        self, plan: RunPlan, name: str, draft: _Draft, derivation: _Derivation
+        self, plan: RunPlan, name: str, draft: _Draft, derivation: Derivation
     ) -> None:
         context, reads = draft
         view, profile = create_view(plan.derived, reads), plan.index.profiles[name]
         hazards = collect_hazards(view, profile, derivation.queries)
+        if plan.typed is not None:
+            hazards = merge_hazards((*hazards, *plan.typed.hazards[name]))
         plan.services[name] = self._get_service_plan(plan, name, context, hazards)
         plan.derivations[name] = derivation._replace(context_reads=reads)
         plan.settling_ids[name] = {each for hazard in hazards for each in hazard.obligations}
@@ -456,37 +447,6 @@ def _iter_service_batches(index: ModelIndex) -> Iterator[list[str]]:
 def _count_steps(profile: ServiceProfile) -> int:
     """Return the number of steps of the longest operation."""
     return max((len(footprint.steps) for footprint in profile.footprints.values()), default=0)
-
-
-def _select_readers(
-    derivations: dict[str, _Derivation], member: str, changes: set[Subject]
-) -> Iterator[str]:
-    """Yield the services whose `member` has one of `changes`. The others cost no Python code."""
-    reads = map(operator.attrgetter(member), derivations.values() if changes else ())
-    return itertools.compress(derivations, map(operator.not_, map(changes.isdisjoint, reads)))
-
-
-def _update_queries(
-    profile: ServiceProfile,
-    old: _Derivation,
-    jobs: list[QueryJob],
-    results: Iterator[list[Query] | None],
-) -> Generator[None, None, _Derivation]:
-    """`results` continues with those of `jobs`."""
-    queries = {name: old.queries.get(name, ()) for name in profile.footprints}
-    reads = set[Subject]()
-    for job in jobs:
-        while (found := next(results)) is None:
-            yield None
-        updated = dict(enumerate(queries[job.operation])) | dict(
-            zip(job.indexes, found, strict=True)
-        )
-        queries[job.operation] = tuple(updated.values())
-        pairs = zip(found, job.old_reads, strict=True)
-        reads.update(*(query.reads for query, known in pairs if query.reads is not known))
-        yield None
-    all_reads = old.query_reads if reads <= old.query_reads else reads.union(old.query_reads)
-    return old._replace(queries=queries, query_reads=all_reads)
 
 
 def _have_other_hazards(old: ServiceQueries, new: ServiceQueries) -> bool:

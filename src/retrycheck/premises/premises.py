@@ -113,6 +113,7 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `shares_job_key` | a sender | a target, to which each poller and each resend sends its key |
     | `scopes_sequence` | a receiver | a `sequence`, which no key has without the whole identity |
     | `is_analyzed` | an operation, whose analysis of hazards raises no error | the same |
+    | `runs_as_modelled` | an operation | a target, on which the real steps do what the checked do |
     | `follows_success` | an operation | the target of work after a call of an operation |
     | `has_one_effect`, `keys_effects`, `handles_expiry` | an operation | a step's target |
     | `orders_writes`, `finds_row`, `orders_job` | an operation | a step's target |
@@ -161,7 +162,7 @@ def create_premise_goal(premise: Premise, operation: Operation) -> Goal | None:
             return Goal(name, premise.kind, identity)
         case "has_one_effect" | "keys_effects" | "handles_expiry" | "follows_success":
             return None
-        case "orders_writes" | "finds_row" | "orders_job":
+        case "orders_writes" | "finds_row" | "orders_job" | "runs_as_modelled":
             return None
         case "keeps_order":
             return _create_order_goal(premise, operation)
@@ -239,6 +240,8 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
             return f"each key with {names} tells its inputs apart"
         case "is_analyzed":
             return "its steps have no hazard"
+        case "runs_as_modelled":
+            return f"its steps on {names} run as they are modelled"
         case "asks_in_order":
             return f"its query of {names} follows the write that it asks for"
         case "owns_keys":

@@ -45,6 +45,7 @@ DEPENDENCY_CLAUSES = {
     "orders_job": "the job of the target keeps the order",
     "finds_row": "the operation sends to the target only if its row exists",
     "is_analyzed": "the search for hazards in the steps of the operation ends without an error",
+    "runs_as_modelled": "the real steps on the target do what the checked ones do",
     "resolves_keys": "the property also holds with the key of a row in place of a key read from it",
     "meets_intent": "the flow or the `once_per` that settles a hazard is proven",
 }

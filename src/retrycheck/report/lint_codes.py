@@ -17,6 +17,48 @@ class LintText(NamedTuple):
 
 
 LINT_TEXTS = {
+    "aborted-record": LintText(
+        (),
+        "A `transactional` subscriber publishes to a topic whose subscriber may read uncommitted "
+        "records, as Kafka's Java consumer does by default.",
+        "An attempt publishes a charge under a new identifier and aborts. The consumer gets that "
+        "record and the one of the retry, and charges twice.",
+        "Set `isolation.level` of the consumer, and declare `isolation_level: read_committed`.",
+    ),
+    "affected-rows": LintText(
+        (),
+        "A service uses the `as` of a write that MySQL reports differently with and without "
+        "`CLIENT_FOUND_ROWS`: one that can match and change nothing, or an upsert with `where`.",
+        "The retry of a booking claims the load that it holds already. MySQL reports no affected "
+        "row, so the booking is rejected and keeps the load.",
+        "Declare the service's `affected_rows`. Or exclude the unchanged row in the `where`, and "
+        "write the upsert as an `insert` and an `update`.",
+        "The service has neither that fact nor a `mysql_repeatable_read` transaction.",
+    ),
+    "late-signal": LintText(
+        ("recoverability",),
+        "A `signal` can arrive after the `timeout` of its `wait`, and no step handles that case.",
+        "A deposit is charged, and its event is delayed. The hold lapses, and the signal then "
+        "changes nothing.",
+        "Test the `as` of the `signal`. If that is false, undo the earlier work, or return "
+        "`rejected` or `abandoned`.",
+        "A request from outside only sends the signal, and the signal only stops work.",
+    ),
+    "null-argument": LintText(
+        (),
+        "An argument of `derive` can be `null`, and the identifier is stored, sent or names a row.",
+        "The key of an account is derived from an optional campaign. Without one, the check sees "
+        "an update that matches no row, while the code credits the account.",
+        "Test the argument for `null` first, and pass a literal in that branch.",
+    ),
+    "signal-before-write": LintText(
+        ("recoverability",),
+        "An operation signals a workflow before a write whose target the steps after the `wait` "
+        "use.",
+        "The signal of a result precedes its insert. The workflow finds no result, and ends.",
+        "Send the signal after the write.",
+        "The write runs only if the signal came too late.",
+    ),
     "aliased-row": LintText(
         ("race_freedom",),
         "An attempt reads a row and later stores a value that it computed from that read. In "

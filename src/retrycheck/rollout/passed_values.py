@@ -55,12 +55,16 @@ class _Difference(NamedTuple):
 
 
 def iter_misread_values(releases: Releases, interfaces: Interfaces) -> Iterator[Hazard]:
-    readers = releases.edited_parties
+    readers = releases.edited_operations
     for difference in _iter_differences(releases, interfaces) if readers else ():
         for old, new in readers:
             is_checked = releases.is_checked(new.name) and releases.is_checked(difference.writer)
             given = _create_given(difference, old, new)
-            if is_checked and given is not None and new.name != difference.writer:
+            # A search covers what a retry reads of its own rows, but not an input from itself.
+            is_input = difference.cell.kind != "table" or (
+                new.poll is not None and new.poll.table == difference.cell.owner
+            )
+            if is_checked and given is not None and (new.name != difference.writer or is_input):
                 yield from _compare_readers(releases, difference, given, old, new)
 
 

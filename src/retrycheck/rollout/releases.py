@@ -57,8 +57,13 @@ class Releases:
 
     @cached_property
     def edited_parties(self) -> list[tuple[Operation, Operation]]:
-        """The two normal forms of each edited operation, if another operation changes with it."""
-        pairs = self.changed_operations.values() if len(self.changed_operations) > 1 else ()
+        """`edited_operations`, if more than one operation changes."""
+        return self.edited_operations if len(self.changed_operations) > 1 else []
+
+    @cached_property
+    def edited_operations(self) -> list[tuple[Operation, Operation]]:
+        """The two normal forms of each edited operation."""
+        pairs = self.changed_operations.values()
         return [
             (normalize_operation(old), normalize_operation(new))
             for old, new in pairs
@@ -73,7 +78,7 @@ class Releases:
     def get_old_fact(self, name: str, attribute: str) -> FactValue | None:
         value = self.old.facts.get(("operations", self.base_names.get(name, name), attribute))
         if isinstance(value, KeyFields) and (names := self.field_names.get(name)):
-            return KeyFields(tuple(names.get(field, field) for field in value.key))
+            return replace(value, key=tuple(names.get(field, field) for field in value.key))
         return value
 
 

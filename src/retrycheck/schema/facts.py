@@ -6,10 +6,14 @@ from retrycheck.schema.values import Record
 FactPath = tuple[str, str, str]
 
 
-class KeyFields(Record, frozen=True):
-    """The value `{key: fields}` of `routing` and of a topic's `ordering`."""
+class KeyFields(Record, frozen=True, omit_defaults=True):
+    """The value `{key: fields}` of `routing` and of a topic's `ordering`.
+
+    With `is_per_operation`, the inputs of two operations need not share a member for equal keys.
+    """
 
     key: tuple[str, ...]
+    is_per_operation: bool = False
 
 
 FactValue = str | int | KeyFields

@@ -11,6 +11,7 @@ AssumptionCode = Literal[
     "bounded-lists",
     "callee-starts",
     "callers-retry",
+    "committed-reads",
     "consumer-group",
     "continuation-window",
     "distinct-identities",
@@ -26,8 +27,10 @@ AssumptionCode = Literal[
     "kept-history",
     "kept-keys",
     "kept-rows",
+    "kept-signals",
     "lag-ends",
     "late-call-undone",
+    "matched-rows",
     "merged-keys",
     "merged-sends",
     "new-result-rows",
@@ -51,6 +54,8 @@ _TEXTS: dict[AssumptionCode, str] = {
     "callee-starts": "a callee in the same service can start while its caller occupies a member",
     "callers-retry": "a caller outside the model repeats a request without a declared `delivery` "
     "until it has an answer",
+    "committed-reads": "subscribers outside the model read only committed records, with "
+    "`isolation.level` set to `read_committed`",
     "consumer-group": "a consumer with the preset `kafka` is in a consumer group; a share group "
     "has the preset `kafka_share`",
     "continuation-window": "the `retry_window` of a continuation includes the wait for its first "
@@ -71,8 +76,12 @@ _TEXTS: dict[AssumptionCode, str] = {
     "never starts it again, and keeps its history while a duplicate can arrive",
     "kept-keys": "providers without `retention` keep each key while a duplicate can arrive",
     "kept-rows": "tables without `retention` keep each row until a step deletes it",
+    "kept-signals": "a signal that precedes its workflow starts it, or fails the attempt that "
+    "sends it",
     "lag-ends": "a lagging replica or cache catches up in the end",
     "late-call-undone": "a compensation also undoes a call that is applied after it",
+    "matched-rows": "the `as` of a write is true for a row that it matches and leaves unchanged; "
+    "for MySQL, declare `affected_rows`",
     "merged-keys": "inputs that share the key of an inbox row or a call need only one effect",
     "merged-sends": "inputs that send one identity need only one effect",
     "new-result-rows": "no row exists yet under a value that a call returns",

@@ -38,6 +38,7 @@ _IGNORED_MEMBERS = frozenset(
         "External.unique_results",
         "Callee.shareable_values",
         "FieldType.namespace",
+        "FieldType.message_types",
         "Composition.abstraction",
         "If.note",
         "If.is_transparent",

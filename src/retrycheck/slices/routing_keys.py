@@ -5,15 +5,17 @@ from collections.abc import Iterator
 from retrycheck.analysis.nullability import collect_nullable_fields
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import Delete, Insert, Update, Write, iter_steps
+from retrycheck.model.type_channels import collect_partial_fields
 from retrycheck.schema.facts import FactValue, KeyFields, format_fact_path
 from retrycheck.slices.slices import Slice
 
 
 def find_nullable_field(operation: Operation, key: FactValue | None) -> str | None:
-    """Return a field of `key` that can be `null`. A broker may put such a message anywhere."""
+    """Return a field of `key` that can be `null` or absent. A broker may put it anywhere then."""
     if not isinstance(key, KeyFields):
         return None
-    return min(collect_nullable_fields(operation).intersection(key.key), default=None)
+    fields = collect_nullable_fields(operation) | collect_partial_fields(operation)
+    return min(fields.intersection(key.key), default=None)
 
 
 def find_mutable_column(slice_: Slice, operation: Operation, key: FactValue | None) -> str | None:
@@ -45,8 +47,10 @@ def explain_ignored_key(slice_: Slice, operation: Operation) -> str | None:
     paths = (("operations", operation.name, "routing"), ("topics", operation.topic, "ordering"))
     for fact in (fact for fact in slice_.facts if fact.path in paths):
         if field := find_nullable_field(operation, fact.value):
+            is_partial = field in collect_partial_fields(operation)
+            cause = "is not in every type of message" if is_partial else "can be null"
             return (
-                f"No proof uses {format_fact_path(fact.path)}, because {field} can be null. "
+                f"No proof uses {format_fact_path(fact.path)}, because {field} {cause}. "
                 "Use a key that every input has."
             )
         if column := find_mutable_column(slice_, operation, fact.value):

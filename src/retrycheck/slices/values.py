@@ -39,6 +39,7 @@ HazardKind = Literal[
     "arrives_in_order",
     "joins_senders",
     "works_once",
+    "runs_as_modelled",
 ]
 
 # The properties whose proofs need each premise, or `None` if all do.
@@ -63,6 +64,7 @@ _REQUIREMENTS: dict[HazardKind, tuple[str, ...] | None] = {
     "shares_job_key": ("idempotency", "absorbs_duplicates"),
     "scopes_sequence": None,
     "is_analyzed": None,
+    "runs_as_modelled": None,
     "keeps_values": ("recoverability",),
     "undoes_own_work": ("recoverability",),
     "keeps_tombstone": ("recoverability",),

@@ -12,7 +12,7 @@ from retrycheck.model.compiler.scopes import Scope
 from retrycheck.model.compiler.value_types import INTEGER
 from retrycheck.model.expressions import Constant, Expression, join_conditions
 from retrycheck.model.intent import Count, EffectKey, OperationCounts
-from retrycheck.model.rewriting import replace_operands
+from retrycheck.model.rewriting import map_count_expressions, replace_operands
 from retrycheck.model.steps import iter_count_expressions
 from retrycheck.model.syntax.nodes import MappingNode, Node, is_null
 from retrycheck.model.syntax.reader import get_text
@@ -48,24 +48,11 @@ class CountCompiler:
         )
 
     def replace_operands(self, index: int, replacements: Mapping[Expression, Expression]) -> None:
-        def convert(value: Expression) -> Expression:
-            return replace_operands(value, replacements)
-
-        self._counts = [
-            replace(
-                c,
-                key=tuple(map(convert, c.key)),
-                amount=convert(c.amount),
-                when=c.when and convert(c.when),
-            )
-            if c.index == index
-            else c
-            for c in self._counts
-        ]
-        self._effect_keys = [
-            EffectKey(index, tuple(map(convert, key.values))) if key.index == index else key
-            for key in self._effect_keys
-        ]
+        counts = map_count_expressions(
+            self.build_counts(),
+            lambda other, value: replace_operands(value, replacements) if other == index else value,
+        )
+        self._counts, self._effect_keys = list(counts.counts), list(counts.effect_keys)
 
     def restrict_operation(self, condition: Expression) -> None:
         """Let the operation itself count only the inputs that meet `condition`."""

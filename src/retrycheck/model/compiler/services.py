@@ -20,10 +20,12 @@ from retrycheck.model.compiler.requirements import (
 from retrycheck.model.compiler.rows import add_assertions, compile_poll
 from retrycheck.model.compiler.steps import CompiledSteps, compile_steps, finish_steps
 from retrycheck.model.compiler.value_types import UNKNOWN, get_value_type
+from retrycheck.model.constructs.binding_names import separate_bindings
 from retrycheck.model.constructs.dead_letters import check_merged_consumer, collect_merged_consumers
 from retrycheck.model.constructs.index_layouts import (
     IndexedSteps,
     IndexLayout,
+    admit_absent_rows,
     build_tables,
     choose_layout,
     compile_indexes,
@@ -51,6 +53,7 @@ from retrycheck.model.lists import resize_lists
 from retrycheck.model.locations import OperationLocations
 from retrycheck.model.syntax.nodes import Node, get_entries, get_items
 from retrycheck.model.syntax.reader import NodeReader
+from retrycheck.model.type_channels import list_message_types
 from retrycheck.schema.locations import Location
 from retrycheck.schema.values import Value, compute_digest
 
@@ -157,20 +160,23 @@ def compile_service(
     fact_lowering = describe_fact_lowering(name, context.operations, consumers)
     if fact_lowering != NO_FACT_LOWERING:
         frozen_digest = compute_digest((frozen_digest, fact_lowering))
-    operations = add_default_requirements(
-        context, {key: item.operation for key, item in declared.items()}, tables
-    )
-    digests = {
-        key: compute_digest((frozen_digests[key], operation.requirements, operation.opt_outs))
-        for key, operation in operations.items()
-    }
+    # The model's hash covers nothing below, so that it stays that of earlier releases.
+    indexed = {key: admit_absent_rows(layout, tables[key]) for key, layout in layouts.items()}
+    tables |= indexed
+    operations = {}
+    for key, item in declared.items():
+        steps, own_counts = separate_bindings(item.operation.steps, item.compiled.counts)
+        operations[key] = replace(item.operation, steps=steps)
+        counts.update({key: own_counts} if key in counts else {})
+    operations = add_default_requirements(context, operations, tables)
+    digests = {key: _digest_operation(frozen_digests[key], o) for key, o in operations.items()}
     return CompiledService(
         cache_key,
         Service(
             name,
             tables,
             operations,
-            compute_digest((frozen_digest, digests, acceptances)),
+            compute_digest((frozen_digest, digests, acceptances, *indexed.values())),
             acceptances,
             counts,
             open_requests,
@@ -197,6 +203,12 @@ def compile_service(
             if names
         },
     )
+
+
+def _digest_operation(frozen_digest: bytes, operation: Operation) -> bytes:
+    """Add what the frozen form omits."""
+    message = [operation.input] if list_message_types(operation.input) else []
+    return compute_digest((frozen_digest, operation.requirements, operation.opt_outs, *message))
 
 
 def _add_generated_tables(

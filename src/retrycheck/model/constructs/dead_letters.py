@@ -21,6 +21,12 @@ from retrycheck.model.syntax.nodes import Node, get_entries
 from retrycheck.model.syntax.reader import NodeReader
 
 _STATUS = "dead_lettered"
+_NOTE = "the message is a dead letter of "
+
+
+def is_last_delivery(step: Step) -> bool:
+    """Tell whether `step` is the branch that `build_last_delivery` has added."""
+    return isinstance(step, If) and (step.note or "").startswith(_NOTE)
 
 
 def find_consumer(context: ServiceContext, topic: str) -> str | None:
@@ -94,7 +100,7 @@ def build_last_delivery(
         body = _inline_consumer(blocks, consumer, compile_body)
         steps += body
         steps.append(Return(blocks.add_generated_step(location), _STATUS))
-    note = f"the message is a dead letter of {topic}"
+    note = _NOTE + topic
     note += f", and {context.name}.{consumer} handles it" if consumer else ""
     return (If(blocks.add_generated_step(location), Expired(), tuple(steps), note=note),)
 

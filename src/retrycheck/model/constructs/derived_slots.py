@@ -61,6 +61,12 @@ def name_part(name: str, position: int) -> str:
     return f"{name}~{position}" if position else name
 
 
+def is_argument_part(name: str) -> bool:
+    """Tell whether `name_part` has given `name` to a part after the tag."""
+    head, _, position = name.rpartition("~")
+    return bool(head) and position.isdigit()
+
+
 def can_widen(name: str, field_type: FieldType) -> bool:
     return field_type.kind == "string" and "[" not in name
 

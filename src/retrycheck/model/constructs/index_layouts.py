@@ -62,6 +62,7 @@ class IndexLayout:
     generated: set[str] = field(default_factory=set)
     has_removals: bool = False
     is_aliased: bool = False
+    has_inserts: bool = False
 
     def get_entry_table(self, index_name: str, table: str | None = None) -> str:
         return f"{f'index {index_name}' if index_name else 'primary key'} of {table or self.table}"
@@ -126,6 +127,7 @@ def choose_layout(
     )
     uses = [use for operation in operations for use in _iter_uses(layout, operation)]
     inserts = [use for use in uses if isinstance(use.step, Insert)]
+    layout.has_inserts = bool(inserts)
     layout.generated = generated = {
         index_name
         for index_name, columns in layout.keys.items()
@@ -250,6 +252,13 @@ def _check_uses(
         hint = f"model the operations that insert its rows, {_KEY_HINT}"
         location = get_entries(node)["unique_indexes"].get_key_location()
         reader.report(location, "unsupported-construct", message, hint)
+
+
+def admit_absent_rows(layout: IndexLayout, table: Table) -> Table:
+    """A row for each primary key is no row for each value of the index that an insert adds."""
+    if layout.stored == PRIMARY or not layout.has_inserts or table.initial != "present":
+        return table
+    return replace(table, initial="any", initial_values={})
 
 
 def build_tables(context: ServiceContext, layout: IndexLayout, table: Table) -> dict[str, Table]:

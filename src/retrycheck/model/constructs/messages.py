@@ -19,6 +19,7 @@ from retrycheck.model.lists import get_list_name, get_scalar_fields
 from retrycheck.model.steps import Fail, If, Let, Lock, Return, Step, get_blocks, get_expressions
 from retrycheck.model.syntax.nodes import Node, get_entries
 from retrycheck.model.syntax.reader import NodeReader
+from retrycheck.model.type_channels import FILTER_NOTE
 from retrycheck.schema.locations import Location
 
 _MESSAGE = InputField(MESSAGE_FIELD)
@@ -80,8 +81,7 @@ def build_filter(blocks: BlockCompiler, operation: Entries, subscription: Subscr
         blocks.counts.restrict_operation(Unary("not", condition))
     # A plain `return` would skip the `required` steps, as that of a dead letter does.
     ending = Return(blocks.add_generated_step(location), "filtered", rejected=is_own)
-    note = "`messages` does not list its type"
-    return (If(blocks.add_generated_step(location), condition, (ending,), note=note),)
+    return (If(blocks.add_generated_step(location), condition, (ending,), note=FILTER_NOTE),)
 
 
 def check_field_reads(

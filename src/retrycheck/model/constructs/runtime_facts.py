@@ -103,6 +103,7 @@ def _add_consumer(facts: Facts, name: str, consumer: str, is_settling: bool) -> 
     lowered: dict[str, FactValue] = {
         a: value for a, value in other.items() if value == "assumed_excluded"
     }
+    lowered["dead_letter_loss"] = "assumed_excluded"
     if may == must and may in _DELIVERY_NAMES:
         lowered["delivery"] = _DELIVERY_NAMES[may] if is_settling else "best_effort"
     else:

@@ -19,6 +19,7 @@ from retrycheck.model.compiler.field_types import (
 )
 from retrycheck.model.declarations import MESSAGE_FIELD, FieldType, Message
 from retrycheck.model.errors import format_location
+from retrycheck.model.lists import get_list_name
 from retrycheck.model.syntax.nodes import MappingNode, Node, ScalarNode, get_entries, get_items
 from retrycheck.model.syntax.reader import NodeReader, get_text
 from retrycheck.schema.values import Value
@@ -104,8 +105,7 @@ def compile_topic(reader: NodeReader, node: Node) -> tuple[Message | None, Topic
         node = replace(node, entries=merged)
     topic = compile_message(reader, node, grammar.TOPIC)
     if topic is not None and options.messages:
-        discriminator = {MESSAGE_FIELD: FieldType("list", tuple(options.messages))}
-        topic = replace(topic, fields=topic.fields | discriminator)
+        topic = replace(topic, fields=_add_message_types(topic, options.messages))
         _check_identity(reader, entries["identity"], options)
     is_valid = not options.messages or len(reader.diagnostics) == error_count
     return topic if is_valid else None, None if options == NO_OPTIONS else options
@@ -182,6 +182,18 @@ def _merge_fields(
     # `compile_topic` replaces this type.
     fields[MESSAGE_FIELD] = ScalarNode(node.file, node.line, node.column, 0, 0, "string", "")
     return fields, messages
+
+
+def _add_message_types(
+    topic: Message, messages: dict[str, tuple[str, ...]]
+) -> dict[str, FieldType]:
+    fields, names = {}, tuple(messages)
+    for field, field_type in topic.fields.items():
+        owners = tuple(name for name in names if get_list_name(field) in messages[name])
+        # `resize_lists` builds the length of a list anew, so only its elements have the types.
+        is_shared = owners == names or field.endswith(".length")
+        fields[field] = replace(field_type, message_types=() if is_shared else owners)
+    return fields | {MESSAGE_FIELD: FieldType("list", names, message_types=names)}
 
 
 def _compile_type(reader: NodeReader, node: Node) -> object:

@@ -105,7 +105,7 @@ def widen_facts(
         for name, operation in service.operations.items():
             owners["operations", name, "routing"] = widener.get_input_slot(operation)
     changes = {
-        path: KeyFields(key)
+        path: replace(value, key=key)
         for path, owner in owners.items()
         if isinstance(value := facts.get(path), KeyFields)
         and (key := widen_names(layouts, owner, value.key)) != value.key
@@ -117,9 +117,11 @@ def _widen_types(
     layouts: Layouts, owner: Slot, types: dict[str, FieldType]
 ) -> dict[str, FieldType]:
     parts = {
-        name_part(name, position): replace(_PART_TYPES[kind], namespace=item.namespace)
-        if kind != "bool"
-        else _PART_TYPES[kind]
+        name_part(name, position): replace(
+            _PART_TYPES[kind],
+            namespace="" if kind == "bool" else item.namespace,
+            message_types=item.message_types,
+        )
         for name, item in types.items()
         for position, kind in enumerate(layouts.get((*owner, name), ()), 1)
     }

@@ -44,13 +44,15 @@ from retrycheck.model.steps import (
     get_expressions,
     get_step_target,
     iter_steps,
+    list_bound_names,
     map_steps,
 )
 from retrycheck.model.syntax.nodes import get_entries
 from retrycheck.model.syntax.reader import NodeReader, get_text
 
-_COLUMN = "has come"
-_SIGNALS = Table((), {_COLUMN: FieldType("bool")}, "absent", role="signal")
+ARRIVAL_COLUMN = "has come"
+WAITING_REASON = "it still waits for "
+_SIGNALS = Table((), {ARRIVAL_COLUMN: FieldType("bool")}, "absent", role="signal")
 
 
 def compile_wait(blocks: BlockCompiler, index: int, entries: Entries) -> list[Step]:
@@ -74,20 +76,20 @@ def compile_wait(blocks: BlockCompiler, index: int, entries: Entries) -> list[St
     steps: list[Step] = [read]
     if "timeout" in entries:
         reader.read_duration(entries["timeout"])
-        values: dict[str, Expression] = {_COLUMN: Constant(False)}
+        values: dict[str, Expression] = {ARRIVAL_COLUMN: Constant(False)}
         timer_index = blocks.add_generated_step(location)
         steps.insert(0, Insert(timer_index, table, key, values, "ignore", bookkeeping=True))
     else:
-        retry = Fail(blocks.add_generated_step(location), f"it still waits for {name}")
+        retry = Fail(blocks.add_generated_step(location), WAITING_REASON + name)
         is_missing = Unary("not", Exists(row))
         steps.append(If(blocks.add_generated_step(location), is_missing, (retry,), note=""))
-    steps.append(Let(index, ((binding or f"{row} has come", BindingMember(row, _COLUMN)),)))
+    steps.append(Let(index, ((binding or f"{row} has come", BindingMember(row, ARRIVAL_COLUMN)),)))
     blocks.wait_steps.update(step.index for step in steps)
     return steps
 
 
 def compile_signal(blocks: BlockCompiler, index: int, entries: Entries) -> list[Step]:
-    """A signal is work, so losing it is a finding."""
+    """A signal is work, so losing it is a finding. Its `as` is true for a repeat too."""
     reader, context = blocks.reader, blocks.context
     text, name = reader.read_name(entries["signal"]), reader.read_name(entries.get("name"))
     target = text if text in context.operations else text.removeprefix(f"{context.name}.")
@@ -98,6 +100,7 @@ def compile_signal(blocks: BlockCompiler, index: int, entries: Entries) -> list[
     ]
     table = _get_signal_table(target, name)
     terms = blocks.arguments.compile_key(entries.get("key"), "table", table)
+    binding = blocks.bind_result(entries, Definition("value", BOOLEAN))
     if target not in durable:
         if text and context.imports.all_keys is not None:
             noun = f"a `durable` operation of the service `{context.name}`"
@@ -110,7 +113,17 @@ def compile_signal(blocks: BlockCompiler, index: int, entries: Entries) -> list[
     if name and "key" in entries:
         context.signals.append((target, [term.value_type for term in terms], entries))
     key = tuple(term.expression for term in terms)
-    return [Insert(index, table, key, {_COLUMN: Constant(True)}, "ignore")]
+    steps: list[Step] = [Insert(index, table, key, {ARRIVAL_COLUMN: Constant(True)}, "ignore")]
+    if binding is not None:
+        row, location = blocks.generate_name(table), blocks.locations[index]
+        steps += (
+            Read(blocks.add_generated_step(location), table, key, binding=row, bookkeeping=True),
+            Let(
+                blocks.add_generated_step(location),
+                ((binding, BindingMember(row, ARRIVAL_COLUMN)),),
+            ),
+        )
+    return steps
 
 
 def check_signals(context: ServiceContext, inputs: dict[str, Message | None]) -> None:
@@ -182,7 +195,7 @@ class _Recorder:
             if isinstance(step, Return) or step.index in blocks.wait_steps:
                 message = "an activity of a `durable` operation cannot `return` or `wait`"
                 self._report(step, message, "bind its result, and do so after the activity")
-        names = {name for step in steps for name in _list_bound_names(step)}
+        names = {name for step in steps for name in list_bound_names(step)}
         later_uses = self._use_counts - self._count_operands((activity,))
         results = {format_operand(use): use for use in later_uses if get_binding_name(use) in names}
         earlier = {k: v for k, v in self._results.items() if get_binding_name(k) not in names}
@@ -239,12 +252,6 @@ class _Recorder:
     def _report(self, step: Step, message: str, hint: str) -> None:
         location = self._blocks.locations[step.index]
         self._blocks.reader.report(location, "unsupported-construct", message, hint)
-
-
-def _list_bound_names(step: Step) -> list[str]:
-    if isinstance(step, Let):
-        return [name for name, _ in step.bindings]
-    return [binding] if (binding := getattr(step, "binding", None)) else []
 
 
 def _describe_activity(activity: Step) -> str:

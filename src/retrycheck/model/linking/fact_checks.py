@@ -6,12 +6,13 @@ from dataclasses import dataclass
 from retrycheck.model.compiler.contexts import Imports
 from retrycheck.model.compiler.declarations import check_key_field
 from retrycheck.model.compiler.runtime import CompiledRuntime, Subject
+from retrycheck.model.constructs.topics import TRANSACTION_OUTBOX
 from retrycheck.model.declarations import Message
 from retrycheck.model.errors import format_location
 from retrycheck.model.facts import FACTS, format_fact_value
 from retrycheck.model.linking.fact_groups import PRESET_KEY, FactGroup, find_preset
 from retrycheck.model.linking.interfaces import ServiceInterface
-from retrycheck.model.presets import expand_preset
+from retrycheck.model.presets import BROKERS, expand_preset
 from retrycheck.model.syntax.reader import NodeReader
 from retrycheck.model.syntax.references import get_export_key
 from retrycheck.schema.facts import FactPath, FactValue
@@ -42,6 +43,8 @@ class FactChecker:
         if self.imports.all_keys is None:
             return
         for name, subject in section.subjects["topics"].items():
+            for user in self._iter_transactions(name) if PRESET_KEY in subject.attributes else ():
+                self._check_transaction("topics", name, user, subject)
             if location := subject.attributes.get("publish_order"):
                 self._check_publish_order(name, location)
         for name, subject in section.subjects["outboxes"].items():
@@ -57,6 +60,8 @@ class FactChecker:
         ).signature
         if signature is None:
             return
+        if PRESET_KEY in subject.attributes and self._is_transactional(name):
+            self._check_transaction("operations", name, name, subject)
         if subject.fields:
             topic = self.imports.exports.get(get_export_key("topic", signature.topic or ""))
             self._check_fields(name, subject, topic.topic if topic else signature.input)
@@ -76,6 +81,31 @@ class FactChecker:
                 hint = "remove `early_inputs`; no input of this operation counts as early"
                 location = subject.attributes["early_inputs"]
                 self.reader.report(location, "inapplicable-fact", message, hint)
+
+    def _is_transactional(self, name: str) -> bool:
+        subscriptions = self.interfaces[get_service_name(name)].subscriptions
+        subscription = subscriptions.get(get_export_key("operation", name))
+        return subscription is not None and subscription.is_transactional
+
+    def _iter_transactions(self, topic: str) -> Iterator[str]:
+        """Yield each service that reads or writes `topic` in a Kafka transaction."""
+        for service in sorted(self.importers.get(get_export_key("topic", topic), ())):
+            interface = self.interfaces[service]
+            if f"{service}.{TRANSACTION_OUTBOX}" in interface.sources.get(topic, ()) or any(
+                each.topic == topic and each.is_transactional
+                for each in interface.subscriptions.values()
+            ):
+                yield service
+
+    def _check_transaction(self, section: str, name: str, user: str, subject: Subject) -> None:
+        preset = find_preset(self.groups, section, name)
+        if preset is not None and not BROKERS[preset.broker].has_transactions:
+            message = (
+                f"`{user}` uses a Kafka transaction, which `{name}` cannot take part in under the "
+                f"preset `{preset.broker}`"
+            )
+            hint = "remove `transactional`, and give each publish an identity that a retry repeats"
+            self.reader.report(subject.attributes[PRESET_KEY], "contradictory-facts", message, hint)
 
     def _check_partition_key(self, name: str, subject: Subject, topic: str) -> None:
         """Inputs with one key share a consumer only if that key determines their partition."""

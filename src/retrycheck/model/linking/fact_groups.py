@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
 from retrycheck.model.facts import FACTS
-from retrycheck.model.hashing import freeze_preset
+from retrycheck.model.hashing import freeze_preset, freeze_preset_facts
 from retrycheck.model.presets import Preset, expand_preset
 from retrycheck.schema.facts import FactPath, FactValue
 from retrycheck.schema.values import Value, compute_digest
@@ -80,8 +80,9 @@ def _build_group(entries: DeclaredFacts) -> FactGroup:
         frozen_preset = freeze_preset(section, preset)
         for attribute, frozen_value in frozen_preset.items():
             frozen.setdefault((section, name, attribute), frozen_value)
-        if PRESET_KEY not in frozen_preset and frozen_preset | own_facts != expanded:
-            unhashed.append((section, name, dict(sorted(expanded.items()))))
+        frozen_facts = freeze_preset_facts(section, preset, expanded)
+        if PRESET_KEY not in frozen_preset and frozen_preset | own_facts != frozen_facts:
+            unhashed.append((section, name, frozen_facts))
     digest = compute_digest(sorted(frozen.items()))
     return FactGroup(
         declared, presets, dict(sorted(facts.items())), digest, tuple(conflicts), tuple(unhashed)

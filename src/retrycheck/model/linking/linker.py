@@ -25,7 +25,7 @@ from retrycheck.model.compiler.declarations import compile_bounds
 from retrycheck.model.compiler.runtime import CompiledRuntime, compile_runtime
 from retrycheck.model.compiler.services import CompiledService, compile_service, reuse_unchanged
 from retrycheck.model.constructs.procedure_declarations import check_procedure_uses
-from retrycheck.model.constructs.topics import NO_OPTIONS, add_topic_users
+from retrycheck.model.constructs.topics import NO_OPTIONS, TRANSACTION_OUTBOX, add_topic_users
 from retrycheck.model.declarations import External, Message, Service
 from retrycheck.model.errors import Diagnostic, InvalidModelError, build_limit_error
 from retrycheck.model.hashing import compute_frozen_digest, list_later_members
@@ -487,9 +487,14 @@ class Linker:
         for state, name in itertools.product((self._old, self._new), senders):
             if (interface := state.interfaces.get(name)) is not None:
                 yield from map(get_service_key, interface.compensation_callees)
-                for topic in interface.sources:
-                    if ("topics", topic, "publish_order") in self._new.facts.facts:
+                for topic, outboxes in interface.sources.items():
+                    has_order = ("topics", topic, "publish_order") in self._new.facts.facts
+                    if has_order or f"{name}.{TRANSACTION_OUTBOX}" in outboxes:
                         yield get_export_key("topic", topic)
+                subscriptions = interface.subscriptions.values()
+                yield from (
+                    get_export_key("topic", s.topic) for s in subscriptions if s.is_transactional
+                )
 
     def _iter_consumer_keys(self, sections: Iterable[CompiledRuntime]) -> Iterator[str]:
         """Yield the keys of the services that use a topic whose preset `sections` change."""

@@ -179,6 +179,9 @@ def _normalize_export(export: Export) -> dict[str, str]:
             del members["unique_results"]
     else:
         fields: dict[str, object] = {}
+        # A copy may omit a type, and with it one of the `message_types` of a field.
+        types = {n: msgspec.structs.replace(t, message_types=()) for n, t in topic.fields.items()}
+        topic = msgspec.structs.replace(topic, fields=types)
         for name, type_ in get_scalar_fields(topic).items():
             fields[name] = msgspec.structs.replace(type_, namespace="")
             fields |= {f"{name}.namespace": type_.namespace} if type_.namespace else {}

@@ -9,6 +9,7 @@ from retrycheck.model.declarations import Model
 from retrycheck.model.intent import NO_EFFECT, ONCE_PER_STEP
 from retrycheck.planner.intent.effects import ask_for_declaration, decide_once_per
 from retrycheck.planner.intent.flows import decide_flow
+from retrycheck.planner.intent.static_premises import add_model_premises
 from retrycheck.planner.intent.steps import ServiceSteps
 from retrycheck.planner.intent.verdicts import IntentGoal, IntentVerdict
 from retrycheck.planner.intent.views import RunView, Subject, list_subjects
@@ -98,6 +99,7 @@ def iter_goals(model: Model, options: RunOptions) -> Iterator[IntentGoal]:
 
 
 def _decide_goal(view: RunView, goal: IntentGoal) -> IntentVerdict | None:
-    if goal.flow is not None:
-        return decide_flow(view, goal)
-    return decide_once_per(view, goal) if goal.key else ask_for_declaration(view, goal)
+    if goal.flow is None and not goal.key:
+        return ask_for_declaration(view, goal)
+    verdict = decide_once_per(view, goal) if goal.flow is None else decide_flow(view, goal)
+    return add_model_premises(view, verdict)

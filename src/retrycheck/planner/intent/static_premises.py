@@ -1,5 +1,6 @@
 """The premises of a proof by rule, as far as they need no search."""
 
+import dataclasses
 from collections.abc import Hashable, Iterable
 
 from retrycheck.analysis.value_sets import NO_VALUE, ValueSet
@@ -7,6 +8,7 @@ from retrycheck.model.expressions import Expression
 from retrycheck.model.steps import Call, Lookup
 from retrycheck.planner.fixpoint import PremiseStatus
 from retrycheck.planner.intent.steps import ExternalCall
+from retrycheck.planner.intent.verdicts import IntentVerdict
 from retrycheck.planner.intent.views import RunView
 from retrycheck.planner.planner import ServicePlan
 from retrycheck.premises.checks import Outcomes
@@ -60,6 +62,20 @@ def _compute_call_values(plan: ServicePlan, call: ExternalCall, value: Expressio
 
     CallAnalysis(analysis, profile.service.operations[call.operation]).follow_operation()
     return results[-1]
+
+
+def add_model_premises(view: RunView, verdict: IntentVerdict) -> IntentVerdict:
+    """A search does not cover an operation whose real steps can differ from the checked ones."""
+    plans = {name: view.get_plan(name) for name in verdict.scope.operations if verdict.check}
+    premises = {
+        get_premise(hazard.kind, plan.profile.footprints[name].input_channel, hazard.target, name)
+        for name, plan in plans.items()
+        for hazard in plan.context.hazards
+        if (hazard.operation, hazard.kind) == (name, "runs_as_modelled")
+    }
+    if not (statuses := decide_static_premises(view, premises)):
+        return verdict
+    return dataclasses.replace(verdict, premises=verdict.premises | statuses)
 
 
 def decide_static_premises(

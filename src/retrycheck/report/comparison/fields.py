@@ -6,7 +6,15 @@ from typing import Any
 
 Members = dict[str, Any]
 
-_KNOWN_MEMBERS = {"kind", "literals", "minimum", "maximum", "optional", "namespace"}
+_KNOWN_MEMBERS = {
+    "kind",
+    "literals",
+    "minimum",
+    "maximum",
+    "optional",
+    "namespace",
+    "message_types",
+}
 _LIST_PART = re.compile(r"\[\d+\]|\.length$")
 
 

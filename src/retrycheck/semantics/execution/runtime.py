@@ -10,6 +10,7 @@ from typing import NamedTuple
 from retrycheck.analysis.call_graphs import map_callers
 from retrycheck.model.declarations import Operation
 from retrycheck.model.facts import resolve_delivery, resolve_fact
+from retrycheck.model.type_channels import remove_type_suffixes
 from retrycheck.schema.facts import FactPath, FactValue, KeyFields
 from retrycheck.schema.traces import ScenarioInput, Semantics
 from retrycheck.schema.values import Value
@@ -93,8 +94,16 @@ def resolve_facts(slice_: Slice, semantics: Semantics) -> dict[str, OperationRun
         limit = resolve_fact(facts, ("pools", pool, "concurrency"), semantics)
         handoff = resolve_fact(facts, ("pools", pool, "handoff"), semantics)
         can_block = _can_block_later_inputs(slice_, operation)
+        transitions, is_drop_final = _resolve_transitions(slice_, facts, operation, semantics)
+        ordering = _resolve_production_order(slice_, facts, operation, semantics)
+        # A broker can drop an input whose attempt still runs on an old member. Without a block, a
+        # retry can follow a later input too, which only the may semantics admits.
+        is_overtaken = transitions.can_drop and (handoff == "overlapping")
+        if is_overtaken and (is_may or not transitions.can_retry):
+            ordering = ordering._replace(blocks_after_failure=False)
         resolved[operation.name] = OperationRuntime(
-            *_resolve_transitions(slice_, facts, operation, semantics),
+            transitions,
+            is_drop_final,
             member_limit=limit if isinstance(limit, int) else None,
             has_overlapping_handoff=handoff == "overlapping",
             shares_member={
@@ -103,7 +112,7 @@ def resolve_facts(slice_: Slice, semantics: Semantics) -> dict[str, OperationRun
                 else _resolve_sharing(facts, operation, other, is_may)
                 for other in operations
             },
-            ordering=_resolve_production_order(slice_, facts, operation, semantics),
+            ordering=ordering,
             # A blocked topic holds back later messages in whichever order they were produced.
             waiting=_resolve_topic_order(facts, operation, "must" if can_block else "may")
             if is_may
@@ -192,10 +201,14 @@ def _resolve_sharing(facts: _Facts, first: Operation, second: Operation, is_may:
     match routings:
         case [None, _] | [_, None] | ["single_member", "single_member"]:
             return ()
-        case [KeyFields(first_key), KeyFields(second_key)]:
-            is_same_source = (first.topic, first.poll) == (second.topic, second.poll)
-            if is_same_source and len(first_key) == len(second_key):
-                return tuple(zip(first_key, second_key, strict=True))
+        case [KeyFields() as own, KeyFields() as other]:
+            topics = {remove_type_suffixes(each.topic or "") for each in (first, second)}
+            is_same_source = len(topics) == 1 and first.poll == second.poll
+            has_two_groups = first.name != second.name and (
+                own.is_per_operation or other.is_per_operation
+            )
+            if is_same_source and not has_two_groups and len(own.key) == len(other.key):
+                return tuple(zip(own.key, other.key, strict=True))
     return None
 
 

@@ -1,0 +1,64 @@
+# Checking a construct also as it would be written out
+
+All labels are model-labelled.
+
+## The problem
+
+A construct is lowered to basic steps, and keeps every execution. But about half of the faulty test models are stopped
+by a lint or by a check that follows the search, and those match the steps that users write. Independent tests found that
+a topic with `messages`, a second unique index, a consumer of dead letters and a signal each turned a caught fault into a
+proof. Three new rewrites in `tests/support/construct_rewrites.py` measured it on the faulty test models:
+
+| Rewrite | Faulty obligations | Proven before | With the lints on the split model, and no cut key | With the forms of a slice too |
+|---|---|---|---|---|
+| `merge_topics`: several topics become the types of one | 260 | 34 | 9 | 1 |
+| `merge_handlers`: one operation also handles those types | 73 | 22 | 6 | 0 |
+| `add_redundant_indexes`: an index on a value derived from the key | 730 | 106 | 12 | 3 |
+
+No correct obligation of those rewrites lost its proof, and 66 with the index gained one, as the cut key had also
+caused false alarms.
+
+## Options for message types
+
+| Option | Result |
+|---|---|
+| Teach each lint that a channel is a topic and its types | Not built. Over 150 lines compare topics or operations, and each new lint would have to know. It does not reach the checks of a slice, which were 15 of the 56. |
+| Split the topic in the loader | Not built. Obligations, findings, `accept` and facts would get other names, and the order between types would be lost for the search. |
+| Run the whole pipeline on a second model | Not built. It doubles the reports, and a disproof there need not be one of the real model. |
+| Run the lints on a second, split model, and check each slice again in its split forms | Chosen. No lint knows about it, and both can only withdraw a proof. |
+
+`model/type_channels.py` builds a handler for each type by partial evaluation, with an empty `let` for each excluded step, so
+indexes stay. `planner/typed_hazards.py` keeps a second index and second queries, incrementally, and only if a topic has
+`messages`. The lints on the lowered model still run, so nothing that they caught is lost.
+
+Three things must survive the split, or correct designs cannot be proven:
+
+- **Identity.** Without `message` in it, two types never share one, so one inbox serves all. The fields of the identity get a
+  namespace for each type, unless a key uses them without the rest, as `order_id` of `[order_id, version]`.
+- **Members.** The types of a topic share its partitions, so equal routing keys still meet on one member.
+- **Order.** The semantics has no order between two operations. So a proof that consumes the order of the topic is not checked
+  with its handler split. The lints still are. This is a gap: such a handler gets no split check of its slice.
+
+## The forms of a slice
+
+`checker/written_forms.py` checks each form after a proof, by a rule if one applies. A finding there gives unknown.
+
+| Form | Shows |
+|---|---|
+| A handler for each type | all that the checks find between two operations or two topics |
+| The row is inserted before its index entries | a late claim, whose loser had conflicted on an entry first |
+| A dead letter needs an earlier attempt | a consumer that omits work, which the baseline had chosen freely |
+| The path to `abandoned` is an operation, and the other path its peer | work that a retry of that path skips |
+| Only an attempt that has returned is followed by one that gives up | a refund of finished work |
+| A workflow returns at its `wait` | an input that precedes the row of a waiting workflow |
+
+Removing the entries was the first idea for the index. It also removes the conflicts by which an index protects, so correct
+designs would be unknown. The first version of the fifth form had no baseline that gives up. It reported a correct
+consumer, from a later row on which the source does nothing.
+
+No engine changed, so a faulty design of these kinds is unknown, and not disproven.
+
+## The hash
+
+A stored report names its model by a hash of the lowered steps. So each change here comes after that hash: the names of
+bindings, the types that have a field, and the `initial` of an indexed table.

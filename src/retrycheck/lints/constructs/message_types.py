@@ -1,0 +1,103 @@
+"""The slices that a check would have if each type of message were a topic of its own."""
+
+from collections.abc import Iterator, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from retrycheck.analysis.continuations import find_continuations
+from retrycheck.analysis.footprints import compute_footprint
+from retrycheck.lints.constructs.forms import WrittenForm
+from retrycheck.model.declarations import Message, Operation
+from retrycheck.model.type_channels import (
+    get_message_type,
+    list_message_types,
+    narrow_fact,
+    narrow_key,
+    remove_type_suffixes,
+    split_operation,
+    split_topics,
+)
+from retrycheck.schema.facts import Fact
+from retrycheck.slices.facts import sort_facts
+from retrycheck.slices.slices import Slice
+
+# The other properties relate the inputs of all types, so only the whole operation can have them.
+_PROPERTIES = (
+    "idempotency",
+    "absorbs_duplicates",
+    "recoverability",
+    "race_freedom",
+    "result_replay",
+    "invariants",
+)
+
+
+def iter_typed_forms(slice_: Slice, consumed_facts: Sequence[Fact]) -> Iterator[WrittenForm]:
+    """No form keeps the order between two types, so a proof that consumes an order has none."""
+    operations, goal = (slice_.operation, *slice_.peers), slice_.goal
+    topics = {each.topic for each in operations if list_message_types(each.input)}
+    ordered = {
+        f.path[1] for f in consumed_facts if (f.path[0], f.path[2]) == ("topics", "ordering")
+    }
+    if not topics or goal.property not in _PROPERTIES:
+        return
+    handlers = {each.name: split_operation(each, slice_.topics) for each in operations}
+    if any(each.topic in ordered and len(handlers[each.name]) > 1 for each in operations):
+        return
+    members = [handler for group in handlers.values() for handler in group]
+    for handler in handlers[goal.operation]:
+        if key := narrow_key(goal.key, handler.input):
+            joined = tuple(sorted(each.name for name in goal.joined for each in handlers[name]))
+            own_goal = replace(goal, operation=handler.name, key=key, joined=joined)
+            form = _build_slice(replace(slice_, goal=own_goal, operation=handler), members)
+            subject = get_message_type(handler)
+            prefix = f"With a `{subject}` message" if subject else "With messages of several types"
+            yield WrittenForm(form, prefix + ", this may happen: {}.")
+
+
+def _build_slice(source: Slice, members: list[Operation]) -> Slice:
+    """`source` has the goal and the operation of the result, and the declarations of all types."""
+    operation, own = source.operation, compute_footprint(source.operation)
+    continuations = tuple(find_continuations(operation, members, source.tables))
+    peers = tuple(
+        peer
+        for peer in sorted(members, key=lambda each: each.name)
+        if peer is not operation
+        if peer.name in (*continuations, *source.goal.joined)
+        or (other := compute_footprint(peer)).written_tables & own.accessed_tables
+        or other.locks & own.locks
+        or other.externals & own.externals
+    )
+    operations = (operation, *peers)
+    footprints = list(map(compute_footprint, operations))
+    tables = frozenset[str]().union(*(each.accessed_tables for each in footprints))
+    externals = set[str]().union(*(each.externals for each in footprints))
+    sent = {channel for each in footprints for channel in each.sends}
+    topics = source.topics | split_topics(source.topics)
+    inputs = {each.topic: each.input for each in operations if each.topic}
+    omitted = (compute_footprint(each) for each in members if each not in operations)
+    foreign = set(source.foreign_written_tables).union(*(each.written_tables for each in omitted))
+    subjects = {"operations": {each.name: each.input for each in operations}, "topics": inputs}
+    return replace(
+        source,
+        peers=peers,
+        continuations=continuations,
+        tables={name: table for name, table in source.tables.items() if name in tables},
+        externals={name: each for name, each in source.externals.items() if name in externals},
+        callees={c.name: source.callees[c.name] for c in sorted(sent) if not c.is_topic},
+        topics={c.name: inputs.get(c.name) or topics[c.name] for c in sorted(sent) if c.is_topic},
+        topic_sources={n: source.topic_sources[remove_type_suffixes(n)] for n in sorted(inputs)},
+        foreign_written_tables=tuple(sorted(foreign & tables)),
+        facts=sort_facts(each for fact in source.facts for each in _iter_copies(fact, subjects)),
+    )
+
+
+def _iter_copies(fact: Fact, subjects: Mapping[str, Mapping[str, Message]]) -> Iterator[Fact]:
+    """`subjects` has the message of each operation and topic of a form, by section and name."""
+    section, declared_name, attribute = fact.path
+    if section not in subjects:
+        yield fact
+    for name, message in subjects.get(section, {}).items():
+        is_copy = remove_type_suffixes(name) == declared_name
+        if is_copy and (value := narrow_fact(fact.value, message)) is not None:
+            yield Fact((section, name, attribute), value)

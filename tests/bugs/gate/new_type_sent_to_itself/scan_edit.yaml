@@ -1,0 +1,34 @@
+# expect exit: 3
+# A worker of the old release acknowledges the `scan` that the new one has sent to their topic.
+topics:
+  tasks:
+    fields: {photo_id: string}
+    identity: [message, photo_id]
+    messages:
+      resize: {}
+      scan: {}
+externals:
+  resizer: {idempotency: by_key, once_per: photo_id}
+  scanner: {idempotency: by_key, once_per: photo_id}
+services:
+  uploads:
+    operations:
+      upload:
+        request: {fields: {photo_id: string}, identity: photo_id}
+        steps:
+          - {publish: tasks, message: resize, values: {photo_id: input.photo_id}}
+  gallery:
+    operations:
+      run_task:
+        subscribe: tasks
+        steps:
+          - if: input.message == resize
+            then:
+              - {call: resizer, key: input.photo_id}
+              - {publish: tasks, message: scan, values: {photo_id: input.photo_id}}
+          - if: input.message == scan
+            then:
+              - {call: scanner, key: input.photo_id}
+runtime:
+  operations:
+    gallery.run_task: {delivery: at_least_once}

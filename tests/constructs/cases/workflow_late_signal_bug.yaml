@@ -1,0 +1,32 @@
+# expect cabins.confirm/recoverability: not_proven
+# The hold lapses before the signal of its deposit, which nobody refunds.
+topics:
+  deposits: {fields: {booking_id: string}, identity: booking_id}
+externals:
+  psp: {idempotency: by_key, once_per: booking_id}
+services:
+  cashier:
+    operations:
+      pay:
+        request: {fields: {booking_id: string}, identity: booking_id}
+        steps:
+          - {call: psp, key: input.booking_id}
+          - {publish: deposits, values: {booking_id: input.booking_id}}
+  cabins:
+    tables:
+      holds: {key: booking_id, columns: {status: [held, confirmed, lapsed]}, initial: {status: held}}
+    operations:
+      hold:
+        request: {fields: {booking_id: string}, identity: booking_id}
+        durable: true
+        steps:
+          - {wait: deposit_paid, timeout: 15m, as: is_paid}
+          - if: is_paid
+            then: {update: holds, key: input.booking_id, where: row.status == held, set: {status: confirmed}}
+            else: {update: holds, key: input.booking_id, where: row.status == held, set: {status: lapsed}}
+      confirm:
+        subscribe: deposits
+        steps: {signal: hold, name: deposit_paid, key: input.booking_id}
+runtime:
+  operations:
+    cabins.confirm: {delivery: at_least_once}
