@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from tests.report.test_skipped_checks import SkippingExecutor
 from tests.support.reports import compare_reports, get_exit_code, render_files
 
 TEXT = Path(__file__).with_name("accepted_notice.yaml").read_text()
@@ -21,3 +22,11 @@ def test_accepted_finding_of_another_kind_is_a_weakening():
 def test_entry_that_matched_nothing_does_not_pass_a_first_finding():
     proven = TEXT.replace("if: is_new", "if: true")
     assert get_exit_code(render_text(TEXT), render_text(proven)) == 3
+
+
+def test_edit_behind_a_finding_that_the_base_did_not_reach_is_incomplete():
+    base = render_files({"model.yaml": TEXT.encode()}, SkippingExecutor("dispatch.book"))
+    edit = render_text(
+        TEXT.replace("[booking, input.order_id]", "[booking, input.order_id], retry: true")
+    )
+    assert get_exit_code(edit, base, "--allow-weakened") == 4

@@ -1,7 +1,5 @@
 """A fault in the check of a sender is no regression of its receivers."""
 
-import pytest
-
 from retrycheck.slices.results import create_unknown
 from tests.support.models import REPOSITORY_ROOT
 from tests.support.reports import compare_reports, get_exit_code, render_files
@@ -68,9 +66,6 @@ def test_edited_receiver_is_no_weakening_behind_a_fault():
     assert get_exit_code(edited, base) == 4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the gate exits with 3, for a weakening"
-)
 def test_dependency_that_passes_its_deadline_in_both_runs_leaves_the_gate_incomplete():
     directory = REPOSITORY_ROOT / "tests/intent/pairs"
     base, repaired = (
@@ -80,4 +75,4 @@ def test_dependency_that_passes_its_deadline_in_both_runs_leaves_the_gate_incomp
         )
         for name in ("bug", "fix")
     )
-    assert get_exit_code(repaired, base) in (0, 4)
+    assert get_exit_code(repaired, base) == 4

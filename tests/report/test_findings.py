@@ -251,7 +251,9 @@ def test_exit_code_of_checks_that_ended_early(base_cause, cause, is_edited, expe
 def test_fault_of_a_dependency_is_no_regression_and_hides_no_own_finding():
     safe = edit_document(CASCADE, {"externals/mailer/idempotency": "read_only"})
     safe_json = render_document(safe)
-    faulty_json = render_document(safe, executor=EndingExecutor("fault", "mail.send"))
+    # A fault in the run of an unchanged model leaves nothing to compare.
+    edited = edit_document(safe, {"services/mail/operations/send/steps/0/values": {"note": 1}})
+    faulty_json = render_document(edited, executor=EndingExecutor("fault", "mail.send"))
     changes = compare_reports(safe_json, faulty_json)
     assert changes["billing.charge/idempotency", "incomplete"].causes == (
         "the check of mail.send/absorbs_duplicates ended early (fault)",

@@ -4,10 +4,12 @@ import re
 
 import pytest
 
+from retrycheck.pipeline.rollouts import add_affected_ids, add_rollout
 from retrycheck.slices.results import create_unknown
 from tests.support.bug_cases import BUG_DIRECTORY
+from tests.support.models import load_text
 from tests.support.reports import get_exit_code, render_files
-from tests.support.runs import InlineExecutor
+from tests.support.runs import InlineExecutor, render_model
 
 TEXT = """
 topics:
@@ -52,7 +54,7 @@ def render_text(text):
     ("old", "new", "expected_code"),
     [
         ("mailer, key: input.id", "mailer, key: [input.id, receipt]", 0),
-        ("mailer, key: input.id", "mailer", 3),
+        ("mailer, key: input.id", "mailer", 4),
         ("psp, key: input.id", "psp", 4),
         (
             "psp: {idempotency: by_key, once_per: step}",
@@ -93,3 +95,65 @@ def test_duplicate_that_the_base_skipped_exposes_the_edit_of_a_receiver():
     base_json = render_files(base, SkippingExecutor("shop.place"))
     assert get_exit_code(render_files(edit), base_json) == 3
     assert get_exit_code(render_files(base), base_json) == 0
+
+
+CALLEE_STEPS = (
+    "{insert: results, key: input.id, values: {is_repeat: exists(earlier)}, on_conflict: ignore}",
+    "{call: registry, key: input.id}",
+)
+CALLER_TEXT = """
+externals:
+  registry: {idempotency: by_key, once_per: step}
+  carrier: {idempotency: by_key, once_per: step}
+services:
+  stock:
+    tables:
+      results: {key: id, columns: {is_repeat: bool}, initial: absent, bookkeeping: true}
+    operations:
+      hold:
+        request: {fields: {id: string}, identity: id}
+        steps:
+          - {lookup: registry, key: input.id, as: earlier}
+          - %s
+          - %s
+          - {read: results, key: input.id, as: stored}
+          - {if: stored.is_repeat, then: {return: repeated}}
+  orders:
+    operations:
+      place:
+        request: {fields: {id: string}, identity: id}
+        steps:
+          - {call: stock.hold, values: {id: input.id}, as: hold}
+          - {if: hold.outcome == ok, then: {call: carrier, key: input.id}}
+"""
+
+
+@pytest.mark.parametrize(("cause", "expected_code"), [("deadline", 4), ("limit", 3)])
+def test_callee_that_stops_replaying_is_no_pass_behind_a_skipped_caller(cause, expected_code):
+    base, edit = (
+        render_files(
+            {"model.yaml": (CALLER_TEXT % steps).encode()}, SkippingExecutor("orders.place", cause)
+        )
+        for steps in (CALLEE_STEPS, CALLEE_STEPS[::-1])
+    )
+    assert get_exit_code(edit, base, "--allow-weakened") == expected_code
+
+
+def test_unchanged_model_passes_whichever_run_has_finished_a_check():
+    files = {"model.yaml": TEXT.encode()}
+    reports = render_files(files), render_files(files, SkippingExecutor())
+    assert (get_exit_code(*reports), get_exit_code(*reversed(reports))) == (0, 0)
+
+
+@pytest.mark.parametrize(
+    ("affected_ids", "expected_code"), [(None, 4), ((), 0), (("slow.charge/idempotency",), 4)]
+)
+def test_only_an_affected_obligation_is_incomplete_against_a_later_base(
+    affected_ids, expected_code
+):
+    base = load_text(TEXT)
+    edit = load_text(TEXT.replace("services:", "services:\n  other: {tables: {rows: {key: id}}}"))
+    report = render_model(edit, executor=SkippingExecutor())
+    if affected_ids is not None:
+        report = add_rollout(report, add_affected_ids(None, base, affected_ids))
+    assert get_exit_code(report.join_chunks(), render_model(base).join_chunks()) == expected_code

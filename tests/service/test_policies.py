@@ -356,6 +356,9 @@ def test_policy_covers_the_first_publication(service):
     company.service, company.name = service, uuid.uuid4().hex
     company.set_policy(POLICY)
     topic = ORDERS.partition("services")[0] + "---\n"
+    for option in ("--format=text", "--format=json", "--verbose"):
+        result = company.run_in_repository("submit", "billing", topic + OPTED_OUT, option)
+        assert (result.returncode, "the tier money requires" in result.stdout) == (3, True)
     assert "the tier money requires" in company.publish("billing", topic + OPTED_OUT)["error"]
     declared = MODELS["billing"].replace("once_per: step", "once_per: order_id")
     assert "error" not in company.publish("billing", topic + declared)

@@ -8,7 +8,7 @@ import uuid
 
 import pytest
 
-from retrycheck.service.coordinator import SERVICE_SUBMITTER
+from retrycheck.service.long_runs import SERVICE_SUBMITTER
 from tests.service.test_planners import LoggedServer
 from tests.support.api import Api
 from tests.support.cluster import wait_until

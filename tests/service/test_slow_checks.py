@@ -94,8 +94,14 @@ def test_gate_decides_an_edit_while_the_base_runs_a_slow_check(submit):
         "mailer",
     }
     assert {"did not wait" in reason for reason in list_reasons(report)} == {True}
-    stand_in, _, base = submit.client.iter_runs(limit=3)
-    assert (stand_in.submitter, stand_in.state, base.state) == ("retrycheck", "finished", "running")
+    wait_until(lambda: len(list(submit.client.iter_runs(limit=9))) == 4)
+    *own_runs, _, base = submit.client.iter_runs(limit=4)
+    # The stand-in has ended, and the long run goes on.
+    assert {(run.submitter, run.has_ended) for run in own_runs} == {
+        ("retrycheck", True),
+        ("retrycheck", False),
+    }
+    assert base.state == "running"
 
 
 def test_run_waits_for_a_slow_check_that_its_edit_adds(submit):

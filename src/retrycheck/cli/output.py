@@ -132,7 +132,7 @@ class ReportWriter:
                 self._read_policy(transport, run_id)
                 report_json = create_client(transport).wait_for_report(run_id)
                 return self.write_report(report_json, base_json)
-            if base_id is None and self._can_copy_report():
+            if base_id is None and self._can_copy_report() and not self._has_policy:
                 return self._copy_report(create_client(transport).stream_report(run_id))
             if comparison := self._request_comparison(transport, run_id, base_id):
                 return self._write_comparison(transport, run_id, comparison)

@@ -17,6 +17,7 @@ class RunControl:
     The pipeline keeps `check_count`, the number of checks that the cache lacked so far,
     `running_task_keys`, those of them that have no result yet, `overdue_task_keys`, those that
     were skipped or passed the deadline, and `unstarted_task_keys`, those met after a cancellation.
+    `abandoned_operations` has the operation of each of the last two.
     It sets `is_planned` and calls `report_planned` after the first evaluation, the last step that
     may take seconds before the run waits. A run that `is_preload` is planned to its end, even if it
     is cancelled.
@@ -35,6 +36,7 @@ class RunControl:
         self.has_peer_servers = has_peer_servers
         self.overdue_task_keys: set[bytes] = set()
         self.unstarted_task_keys: set[bytes] = set()
+        self.abandoned_operations: dict[bytes, str] = {}
         self.outage_seconds = self.earlier_outage_seconds = 0.0
         self.is_cancelled = self.is_planned = self.is_preload = False
         self.check_count = 0
@@ -47,6 +49,11 @@ class RunControl:
         """End the run now, with its unfinished obligations unknown."""
         self.is_cancelled = True
         self.wakeup.set()
+
+    def use_only_cache(self) -> None:
+        """Plan the whole model, and skip each check that the cache lacks."""
+        self.is_preload = True
+        self.cancel()
 
     def record_outages(self, total_seconds: float) -> None:
         """`total_seconds` is the length of all outages of the store, those before the run too."""

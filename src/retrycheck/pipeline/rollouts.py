@@ -1,6 +1,6 @@
 """Checks an edit against its base, by further runs of the pipeline that checked the edit."""
 
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import replace
 
 import msgspec
@@ -51,6 +51,13 @@ def _find_transient_cause(reports: Sequence[LazyReport]) -> UnknownCause:
     obligations = (item for report in reports for item in report.unproven_obligations.values())
     causes = (cause for item in obligations for cause in (item.check_cause, item.cause))
     return next((cause for cause in causes if cause and cause in TRANSIENT_CAUSES), "fault")
+
+
+def add_affected_ids(
+    rollout: Rollout | None, base: LoadedModel, affected_ids: Collection[str]
+) -> Rollout:
+    rollout = rollout or Rollout(base.model.content_hash, ())
+    return msgspec.structs.replace(rollout, affected_ids=tuple(sorted(affected_ids)))
 
 
 def add_rollout(report: RenderedReport, rollout: Rollout | None) -> RenderedReport:

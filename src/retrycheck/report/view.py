@@ -11,7 +11,12 @@ from retrycheck.report.comparison.compare import compare_reports
 from retrycheck.report.comparison.policy import compare_under_policy
 from retrycheck.report.comparison.rollouts import get_rollout
 from retrycheck.report.comparison.weakening import is_mark_applicable
-from retrycheck.report.header import append_members, format_count, format_summary
+from retrycheck.report.header import (
+    VERDICTS_BY_SEVERITY,
+    append_members,
+    format_count,
+    format_summary,
+)
 from retrycheck.report.items import (
     FAILING_VERDICTS,
     Item,
@@ -184,6 +189,9 @@ def create_lazy_view(
 ) -> ReportView:
     """Like `create_view`, for reports that are already open."""
     comparison = None
+    if base is None and settings.policy is not None and settings.policy.has_empty_head:
+        report = report.get_whole_report()
+        base, settings = create_empty_report(report), settings._replace(lacks_base_model=False)
     if base is not None and settings.policy is not None:
         with attribute_errors_to_base():
             comparison, _ = compare_under_policy(base, report, settings.policy, settings)
@@ -199,6 +207,16 @@ def create_lazy_view(
     changed_ids = [change.id for change in comparison.changes] if comparison else []
     check_selection(report.header.options.select, lambda: (*report.obligation_ids, *changed_ids))
     return ReportView(report, comparison, settings)
+
+
+def create_empty_report(report: LazyReport) -> LazyReport:
+    """Return that of a model without declarations, against which every finding is new."""
+    header, counts = report.header, dict.fromkeys(VERDICTS_BY_SEVERITY, 0)
+    members = {name: getattr(header, name) for name in ("format", "checker_version", "options")}
+    members |= {"model_hash": "none", "summary": counts, "effective_summary": counts}
+    return LazyReport(
+        msgspec.json.encode(members | {"obligations": [], "digests": {}, "services": {}})
+    )
 
 
 def format_comparison_summary(comparison: Comparison) -> str:

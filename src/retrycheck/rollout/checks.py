@@ -86,11 +86,11 @@ class RolloutCheck:
         return Rollout(base_hash, tuple(obligations), advice, tuple(notes), *weakenings)
 
     def _iter_weakenings(self) -> Iterator[ModelWeakening]:
-        for name, reason, index, repair_targets in iter_work_losses(self._releases):
+        for name, reason, index, repair_targets, target in iter_work_losses(self._releases):
             loaded = self._edit if find_operation(self._edit.model, name) else self._base
             locations = loaded.locations[name]
             location = locations.operation if index is None else locations.steps[index]
-            yield ModelWeakening(name, reason, location, repair_targets)
+            yield ModelWeakening(name, reason, location, repair_targets, target)
         for key in (f"external {name}" for name in iter_unused_queries(self._releases)):
             reason = "it is new and `read_only`, which is trusted, but no step uses its answer"
             yield ModelWeakening(key, reason, self._edit.declaration_locations[key])

@@ -21,7 +21,9 @@ class Change(Record, frozen=True):
     `id` is an obligation, an operation, or a declaration such as `external psp`. `causes` names
     the edits and facts behind the change. `location` is in the base if `kind` is `removed`. A
     change with `is_regression` fails the gate. `findings` holds those that the base lacks, and
-    `is_disproof` is set if one of them has a counterexample.
+    `is_disproof` is set if one of them has a counterexample. `blockers` names each finding or
+    cause of another check that newly keeps the obligation from being proven. A disproof that
+    `is_unfinished` rests on a check that ended early, so it is `incomplete` once it is approved.
     """
 
     id: str
@@ -33,6 +35,8 @@ class Change(Record, frozen=True):
     location: Location
     findings: tuple[FindingKey, ...] = ()
     is_disproof: bool = False
+    blockers: tuple[str, ...] = ()
+    is_unfinished: bool = False
 
 
 class FactChange(Record, frozen=True):

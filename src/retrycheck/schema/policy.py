@@ -92,9 +92,13 @@ class Approval(msgspec.Struct, frozen=True):
 
 
 class RunPolicy(msgspec.Struct, frozen=True):
-    """The policy and the `date` of a run's submission, and the approvals of its content."""
+    """The policy and the `date` of a run's submission, and the approvals of its content.
+
+    A run that `has_empty_head` has no base, and is compared with a model without declarations.
+    """
 
     run_id: str
     policy: Policy
     date: str
     approvals: tuple[Approval, ...] = ()
+    has_empty_head: bool = False

@@ -141,13 +141,14 @@ class ModelWeakening(Record, frozen=True):
     """A weakening of the operation or declaration `id` that only the two models show.
 
     It is part of a repair, and no weakening, if the edit resolves a finding of the same service on
-    one of `repair_targets`.
+    one of `repair_targets`. `target` is that of the step, if it concerns one.
     """
 
     id: str
     reason: str
     location: Location
     repair_targets: tuple[str, ...] = ()
+    target: str = ""
 
 
 class Rollout(Record, frozen=True):
@@ -158,7 +159,8 @@ class Rollout(Record, frozen=True):
     describes the findings that the base has in another form. `base_model_hash` is empty if the
     files of the base were damaged. `further_calls` has a weakening for each external without
     `once_per` that the edit may call more often, and `weakenings` one for each piece of work or
-    protection that it removes.
+    protection that it removes. `affected_ids` is set if the base had unfinished checks: the edit
+    has made no other obligation worse, nor changed an unfinished check on which one depends.
     """
 
     base_model_hash: str
@@ -167,6 +169,7 @@ class Rollout(Record, frozen=True):
     notes: tuple[str, ...] = ()
     further_calls: tuple[FurtherCalls, ...] = ()
     weakenings: tuple[ModelWeakening, ...] = ()
+    affected_ids: tuple[str, ...] | None = None
 
 
 class Report(Record, frozen=True):

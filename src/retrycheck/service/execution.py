@@ -22,6 +22,7 @@ from retrycheck.pipeline.outages import OutageTimer
 from retrycheck.pipeline.phases import PhaseTimer
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.policy import Owners
+from retrycheck.service import slow_checks
 from retrycheck.service.planner.handle import Planner
 from retrycheck.service.planner.limits import OVERDUE_FACTOR, compute_stall_limit
 from retrycheck.service.planner.messages import (
@@ -34,6 +35,7 @@ from retrycheck.service.planner.pool import PlannerPool
 from retrycheck.service.planner.sizes import count_pages, measure_size
 from retrycheck.service.planner.slots import PlannerCall
 from retrycheck.service.queue_timer import is_wait_counted
+from retrycheck.service.slow_checks import SlowCheckTracker
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.heads import HeadCache
 from retrycheck.service.storage.leases import Lease, Outcome
@@ -100,6 +102,7 @@ class RunExecution:
             0.0 if is_wait_counted(lease.deadline_seconds) else lease.deadline_seconds
         )
         self._examined_task_keys: set[bytes] = set()
+        self._has_examined_backlog = False
         self._report_planned = report_planned
         self._run_key = secrets.token_hex(16)
         self._is_cancelled = lease.is_cancelled
@@ -165,18 +168,33 @@ class RunExecution:
         checks = self._get_check_progress()
         return checks.task_keys if len(checks.task_keys) == checks.running_count else []
 
-    async def skip_inherited_checks(self, slow_keys: set[bytes], database: Database) -> None:
-        """Skip those of the running checks `slow_keys` that the base needs too.
+    def has_backlog(self, tracker: SlowCheckTracker) -> bool:
+        """Tell whether the run waits for an overdue check, or has waited long for any."""
+        task_keys, lease = self._get_check_progress().task_keys, self.lease
+        if self._has_examined_backlog or self.is_planning or not (task_keys and lease.details.base):
+            return False
+        is_late = time.monotonic() - self._start_time >= slow_checks.BACKLOG_SECONDS
+        return is_late or tracker.has_overdue_check(task_keys, lease.deadline_seconds)
+
+    async def skip_inherited_checks(self, slow_keys: set[bytes] | None, database: Database) -> None:
+        """Skip those of the running checks `slow_keys`, or of all, that the base needs too.
 
         A run with more than the default deadline is meant to finish such checks.
         """
-        task_keys = slow_keys - self._examined_task_keys
-        self._examined_task_keys |= task_keys
-        if not task_keys or self.lease.deadline_seconds > DEFAULT_DEADLINE_SECONDS:
+        task_keys = None if slow_keys is None else slow_keys - self._examined_task_keys
+        self._examined_task_keys |= task_keys or set()
+        self._has_examined_backlog |= slow_keys is None
+        if task_keys == set() or self.lease.deadline_seconds > DEFAULT_DEADLINE_SECONDS:
             return
         if (base := await self._read_base(database)) and self._planner is not None:
             request = SkipInheritedChecks(self._run_key, task_keys, PreloadModel(*base))
             await self._planner.skip_inherited_checks(request)
+
+    async def find_unfinished_base(
+        self, outcome: Outcome, database: Database
+    ) -> StoredModel | None:
+        """Return the base if the run, which has ended with `outcome`, has skipped checks."""
+        return await self._read_base(database) if outcome.has_skipped_checks else None
 
     async def rewind_planner(self, planners: PlannerPool) -> None:
         # The next submission of a published model is an edit of this run, and not of its base.
@@ -342,4 +360,5 @@ class RunExecution:
             self._may_use_memos(),
             is_overdue=self._overrun_count > 0,
             owners=scope.policy.owners if (scope := lease.details.policy_scope) else Owners(),
+            is_stand_in=lease.details.is_stand_in,
         )

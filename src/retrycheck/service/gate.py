@@ -53,7 +53,8 @@ class Gate:
             Mode.READ, list_approvals, str(status.project), scope.content_ids
         )
         approvals = tuple(item for item in found if item.approver != status.submitter)
-        return RunPolicy(status.id, scope.policy, format_date(status.submitted_at), approvals)
+        date = format_date(status.submitted_at)
+        return RunPolicy(status.id, scope.policy, date, approvals, status.base is None)
 
     async def judge_run(
         self,
@@ -71,7 +72,7 @@ class Gate:
             return Judgement("incomplete", run.status.error, [])
         if run.status.base is not None:
             base = await self._watcher.find_run(run.status.base, timeout_seconds=0)
-            base_id = await self._submissions.find_comparable_base(run_id, base)
+            base_id = await self._submissions.find_comparable_base(run.status, base)
             base = await self.wait_for_run(base_id, end_time)
             if base.status.state == "failed":
                 return Judgement("incomplete", f"The base has no report: {base.status.error}", [])

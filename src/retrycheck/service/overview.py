@@ -20,9 +20,10 @@ from retrycheck.client.summaries import HeadSummary, ProjectSummary, TrendPoint
 from retrycheck.report.settings import Outcome
 from retrycheck.schema.dates import get_current_date
 from retrycheck.schema.values import compute_digest
-from retrycheck.service.coordinator import SERVICE_SUBMITTER, Coordinator
+from retrycheck.service.coordinator import Coordinator
 from retrycheck.service.errors import RequestError, UnavailableError
 from retrycheck.service.gate import WAIT_SECONDS, Gate
+from retrycheck.service.long_runs import SERVICE_SUBMITTER
 from retrycheck.service.pending_names import PendingNameCache
 from retrycheck.service.renderer.messages import SummarizeReport
 from retrycheck.service.storage.database import Database

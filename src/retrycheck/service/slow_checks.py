@@ -1,8 +1,8 @@
-"""Keeps a run from waiting for a slow check that its edit did not change.
+"""Keeps a run from waiting for a slow or overdue check that its edit did not change.
 
-The run skips such a check once its base is known to need it too. If that base has not ended, the
-comparison uses a *stand-in*: a run of the base's files that skips the same checks. The base itself
-goes on, and later runs use the result if it finishes.
+The run skips such a check once its base is known to need it too. If that base is unfinished, the
+comparison uses a *stand-in*: a run of the base's files that takes its results from the cache. A
+long run finishes the base, and later runs use its results.
 """
 
 import time
@@ -10,13 +10,25 @@ from collections.abc import Callable, Collection
 
 from cachetools import LRUCache
 
+from retrycheck.batching import iter_batches
 from retrycheck.cluster.statistics import SearchProgress
+from retrycheck.service.storage.blobs import DIGEST_BYTES
 
 # A wide handler takes about half of this, and a report without it would be of less use.
 SLOW_CHECK_SECONDS = 10.0
 SAMPLE_INTERVAL_SECONDS = 0.25
+# If more checks pass a deadline, they are a backlog: the cache was empty, or workers were missing.
+MAX_SLOW_CHECK_COUNT = 256
+# After this time, a run no longer waits for the backlog of its base.
+BACKLOG_SECONDS = 30.0
+MAX_OVERDUE_CHECK_COUNT = 10_000
 
 _REMEMBERED_CHECK_COUNT = 10_000
+_TASK_KEY_BYTES = 2 * DIGEST_BYTES
+
+
+def split_task_keys(content: bytes) -> frozenset[bytes]:
+    return frozenset(map(bytes, iter_batches(content, _TASK_KEY_BYTES)))
 
 
 class SlowCheckTracker:
@@ -29,7 +41,16 @@ class SlowCheckTracker:
     def __init__(self, get_progress: Callable[[bytes], SearchProgress | None]) -> None:
         self._get_progress = get_progress
         self._seconds = LRUCache[bytes, float](_REMEMBERED_CHECK_COUNT)
+        self._passed_deadlines = LRUCache[bytes, float](MAX_OVERDUE_CHECK_COUNT)
         self._sample_time = time.monotonic()
+
+    def record_overdue_checks(self, task_keys: Collection[bytes], deadline_seconds: float) -> None:
+        for key in task_keys:
+            self._passed_deadlines[key] = max(self._passed_deadlines.get(key, 0), deadline_seconds)
+
+    def has_overdue_check(self, task_keys: Collection[bytes], deadline_seconds: float) -> bool:
+        """Tell whether one of `task_keys` has passed a deadline of at least `deadline_seconds`."""
+        return any(self._passed_deadlines.get(key, 0) >= deadline_seconds for key in task_keys)
 
     def sample_checks(self, task_keys: Collection[bytes]) -> None:
         previous_time, self._sample_time = self._sample_time, time.monotonic()

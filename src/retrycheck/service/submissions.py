@@ -6,10 +6,11 @@ from typing import NamedTuple
 
 from cachetools import TLRUCache
 
+from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
 from retrycheck.client.names import get_component_prefix
-from retrycheck.client.protocol import RunRequest, Submission
+from retrycheck.client.protocol import RunRequest, RunStatus, Submission
 from retrycheck.schema.values import compute_digest
-from retrycheck.service.coordinator import SERVICE_SUBMITTER, Coordinator
+from retrycheck.service.coordinator import Coordinator
 from retrycheck.service.errors import (
     InvalidRequestError,
     LostRunError,
@@ -17,6 +18,7 @@ from retrycheck.service.errors import (
     RequestError,
     UnavailableError,
 )
+from retrycheck.service.long_runs import SERVICE_SUBMITTER
 from retrycheck.service.storage.admission import NewRun
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.manifests import StoredFile, VerifiedFiles
@@ -126,20 +128,29 @@ class SubmissionService:
             base_id=self._database.generate_run_id(),
         )
 
-    async def find_comparable_base(self, run_id: str, base: StoredRun) -> str:
-        """Return `base`, or its stand-in if it still runs checks that the ended run has skipped."""
-        look_up, base_id = self._database.look_up, base.status.id
-        if base.status.has_ended:
-            return base_id
-        overdue = (await look_up(Mode.READ, get_overdue_checks, [run_id])).get(run_id)
-        model = overdue and (await look_up(Mode.READ, get_models, [base_id])).get(base_id)
-        if not (overdue and model):
-            return base_id
-        sender = Sender(SERVICE_SUBMITTER, compute_digest((base_id, overdue)).hex())
-        request = RunRequest(options=model.options, deadline_seconds=overdue[1])
+    async def find_comparable_base(self, run: RunStatus, stored_base: StoredRun) -> str:
+        """Return the base, or its stand-in if it is unfinished and `run` has other results.
+
+        `run` has ended, and has finished the checks of its own base that the comparison needs.
+        """
+        base, version = stored_base.status, self._coordinator.identity.checker_version
+        is_own = (run.base, run.checker_version) == (base.id, version)
+        if base.has_ended and (stored_base.is_reusable or not is_own):
+            return base.id
+        look_up = self._database.look_up
+        overdue = await look_up(Mode.READ, get_overdue_checks, [run.id, base.id])
+        checks, seconds = overdue.get(run.id, (b"", DEFAULT_DEADLINE_SECONDS))
+        # While the base runs, it has none.
+        base_checks = overdue.get(base.id, (b"", 0))[0]
+        if checks == base_checks or (base.has_ended and not base_checks):
+            return base.id
+        if (model := (await look_up(Mode.READ, get_models, [base.id])).get(base.id)) is None:
+            return base.id
+        sender = Sender(SERVICE_SUBMITTER, compute_digest((base.id, run.id)).hex())
+        request = RunRequest(options=model.options, deadline_seconds=seconds)
         stand_in = self.create_run(sender, request, VerifiedFiles(model.manifest))
-        saved = await self._coordinator.submit_run(stand_in._replace(predecessor_id=run_id))
-        return saved.status.id
+        stand_in = stand_in._replace(predecessor_id=run.id, details=RunDetails(is_stand_in=is_own))
+        return (await self._coordinator.submit_run(stand_in)).status.id
 
     async def read_run_files(self, run_id: str) -> VerifiedFiles:
         await self._coordinator.watcher.find_run(run_id, timeout_seconds=0)

@@ -92,9 +92,9 @@ def iter_delegated_work(report: LazyReport, renames: Renames, name: str) -> Iter
     ]
     if not (lost_keys and -change):
         return
-    receivers = _map_receivers(report, -change)
+    receivers = map_receivers(report, -change)
     for key in lost_keys:
-        old_receivers = _map_receivers(report, [key])
+        old_receivers = map_receivers(report, [key])
         senders = {each for each, _ in _collect_lossy_senders(report, key, *old_receivers.values())}
         # In a cycle, a receiver of `key` can also be on the new path to it.
         unaffected = old_receivers.keys() - {
@@ -111,7 +111,7 @@ def _count_work_change(renames: Renames, name: str) -> Counter[str]:
     return old_counts
 
 
-def _list_written_keys(operation: OperationOutline) -> list[str]:
+def list_written_keys(operation: OperationSummary | OperationOutline) -> list[str]:
     """Return the targets of the writes and sends. An earlier release has no `statement_counts`."""
     counts = dict(zip(operation.targets, operation.statement_counts, strict=False))
     return [key for key in operation.targets[1:] if key not in counts or counts[key][1]]
@@ -121,7 +121,7 @@ def get_channel_key(input_key: str) -> str:
     return input_key.replace("request ", "operation ", 1)
 
 
-def _map_receivers(report: LazyReport, target_keys: Iterable[str]) -> dict[str, str]:
+def map_receivers(report: LazyReport, target_keys: Iterable[str]) -> dict[str, str]:
     """Map each direct or transitive receiver of `target_keys` to the key of its input."""
     receivers = defaultdict[str, dict[str, OperationOutline]](dict)
     for name, operation in report.model_outline.operations.items():
@@ -131,7 +131,7 @@ def _map_receivers(report: LazyReport, target_keys: Iterable[str]) -> dict[str, 
     for key in keys:
         for name, receiver in receivers.pop(key, {}).items():
             input_keys[name] = key
-            keys += _list_written_keys(receiver)
+            keys += list_written_keys(receiver)
     return input_keys
 
 
@@ -142,7 +142,7 @@ def _collect_lossy_senders(report: LazyReport, *target_keys: str) -> set[tuple[s
     """
     senders = defaultdict[str, dict[str, OperationOutline]](dict)
     for name, operation in report.model_outline.operations.items():
-        for key in _list_written_keys(operation):
+        for key in list_written_keys(operation):
             senders[key][name] = operation
     keys, pairs = list(target_keys), set[tuple[str, str]]()
     for key in map(get_channel_key, keys):

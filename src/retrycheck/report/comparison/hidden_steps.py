@@ -68,7 +68,7 @@ def iter_new_assumptions(
     base: ObligationReport, current: ObligationReport, renames: Renames
 ) -> Iterator[str]:
     """Yield a phrase if a new or edited step rests on a dependency that is known to fail."""
-    if base.assuming_steps is not None:
+    if base.assuming_steps is not None and base.check_digest != current.check_digest:
         old_name = get_operation_name(base.id)
         known = Counter(renames.rename_references(old_name, step) for step in base.assuming_steps)
         if Counter(current.assuming_steps or ()) - known:

@@ -1,6 +1,6 @@
 """Applies the policy of a project to a comparison: what is approved, and what cannot be."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -79,7 +79,8 @@ def _iter_regressions(
         return
     rules = PolicyRules(base, report, run)
     for change in comparison.regressions:
-        yield _judge_change(change, rules.collect_tiers(change.id), run)
+        harmed_names = sorted(rules.harm.collect_harmed_operations(change))
+        yield _judge_change(change, rules.collect_tiers(change.id, harmed_names), run, harmed_names)
     findings = list(rules.iter_findings(c.id for c in comparison.changes if c.kind == "removed"))
     options, defaults = report.header.options, RunOptions()
     if (options.select, options.bounds) != (defaults.select, defaults.bounds):
@@ -93,11 +94,15 @@ def _iter_regressions(
         yield _judge_change(change, tiers, run)
 
 
-def _judge_change(change: Change, tiers: frozenset[str] | None, run: RunPolicy) -> Regression:
+def _judge_change(
+    change: Change, tiers: frozenset[str] | None, run: RunPolicy, harmed_names: Sequence[str] = ()
+) -> Regression:
     # The causes of a verdict also name what other components have changed since the approval.
     causes = change.causes if change.kind == "weakened" else ()
     identity = (change.id, change.kind, change.verdict, change.findings, causes)
-    change_id = compute_digest(identity)[:_CHANGE_ID_BYTES].hex()
+    change_id = compute_digest((*identity, *change.blockers, *harmed_names))[
+        :_CHANGE_ID_BYTES
+    ].hex()
     if tiers is None:
         cause = f"{change.causes[0]}, and no approval can lift that rule of the policy"
         return Regression(change_id, replace(change, causes=(cause,)), None)
@@ -112,6 +117,9 @@ def _judge_change(change: Change, tiers: frozenset[str] | None, run: RunPolicy) 
     else:
         note = f"approved by {', '.join(sorted(given & set[str]().union(*approvers.values())))}"
         change = replace(change, is_regression=False, is_disproof=False)
+        if change.is_unfinished:
+            change = replace(change, kind="incomplete")
+            note += ", but a check ended early, and may have further findings"
     change = replace(change, causes=(*change.causes, note))
     return Regression(change_id, change, tuple(approvers), open_tiers)
 

@@ -4,12 +4,15 @@ Only the services whose summaries differ are decoded, unless a shared declaratio
 """
 
 import datetime
+import math
 from collections.abc import Iterable, Iterator
 from functools import cached_property
 from typing import NamedTuple
 
 import msgspec
 
+from retrycheck.report.comparison.exempt_work import list_written_keys
+from retrycheck.report.comparison.harmed_operations import HarmFinder
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.reading import LazyReport
 from retrycheck.schema.dates import is_extended
@@ -25,6 +28,7 @@ from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.summaries import OperationSummary, ServiceSummary
 
 NO_LOCATION = Location("", 1, 1)
+_TABLE_RULES = frozenset({"invariant", "transitions", "final_state"})
 
 
 class PolicyFinding(NamedTuple):
@@ -44,22 +48,32 @@ class _Entry(msgspec.Struct):
     expires: str = ""
     requirement: str = ""
 
+    def covers(self, other: "_Entry") -> bool:
+        """An entry that the base has may stay, so that a policy can start in a running project."""
+        return (
+            (self.requirement, self.target) == (other.requirement, other.target)
+            and self.kind in (None, other.kind)
+            and not is_extended(self.expires, other.expires)
+        )
+
 
 class PolicyRules:
     def __init__(self, base: LazyReport, report: LazyReport, run: RunPolicy) -> None:
         self._base, self._report, self._policy = base, report, run.policy
+        self.harm = HarmFinder(base, report)
         self._date = datetime.date.fromisoformat(run.date)
         old, new = base.encoded_services, report.encoded_services
         names = sorted(name for name in old.keys() | new.keys() if old.get(name) != new.get(name))
         self._old = {name: item for name in names if (item := base.get_service(name))}
         self._new = {name: item for name in names if (item := report.get_service(name))}
 
-    def collect_tiers(self, change_id: str) -> frozenset[str]:
-        """Return those of the subject of a change and of the edited services, in both models."""
+    def collect_tiers(self, change_id: str, harmed_names: Iterable[str] = ()) -> frozenset[str]:
+        """Return those of a change's subject, of the edited services and of `harmed_names`."""
         names = self._find_subject_services(change_id)
         if names is None:
             return frozenset(self._policy.tiers or [""])
-        return self._collect_service_tiers(names | self._edited_services) or frozenset([""])
+        names = names.union(self._edited_services, map(get_service_name, harmed_names))
+        return self._collect_service_tiers(names) or frozenset([""])
 
     def iter_findings(self, changed_ids: Iterable[str]) -> Iterator[PolicyFinding]:
         for name, service in self._new.items():
@@ -165,34 +179,54 @@ class PolicyRules:
     ) -> Iterator[PolicyFinding]:
         if not (operation.opt_outs or operation.acceptances):
             return
-        old = self._base.get_operation(name)
-        if old is None and name in self._old_names:
-            old = self._base.get_operation(self._old_names[name])
+        old_name = name if self._base.get_operation(name) else self._old_names.get(name, name)
+        old = self._base.get_operation(old_name)
+        # What the base tolerated under one tier is new under another.
+        old_service = self._base.get_service(get_service_name(old_name))
+        old_tier = self._policy.resolve_tier(old_service.tier if old_service else "")
+        gained = tiers - {old_tier}
         for requirement in operation.opt_outs:
-            if old is None or requirement not in old.opt_outs:
-                yield from self._iter_requiring_tier(name, requirement, tiers, operation.location)
-        known = msgspec.convert(old.acceptances if old else (), list[_Entry], from_attributes=True)
+            is_known = old is not None and requirement in old.opt_outs
+            checked_tiers = gained if is_known else tiers
+            yield from self._iter_requiring_tier(
+                name, requirement, checked_tiers, operation.location
+            )
+        old_days = self._policy.get_max_days(old_tier)
+        is_stricter = any(self._policy.get_max_days(tier) < old_days for tier in gained)
+        known_entries = old.acceptances if old and not is_stricter else ()
+        known = msgspec.convert(known_entries, list[_Entry], from_attributes=True)
         for entry in operation.acceptances:
             new = msgspec.convert(entry, _Entry, from_attributes=True)
-            yield from self._iter_long_acceptance(name, new, known, tiers, entry.location)
+            if not any(other.covers(new) for other in known):
+                receivers = self.harm.collect_receivers(name, {entry.target})
+                harmed_tiers = tiers | self._collect_service_tiers(map(get_service_name, receivers))
+                yield from self._iter_long_acceptance(name, new, harmed_tiers, entry.location)
 
     def _iter_dropped_requirement(self, obligation_id: str) -> Iterator[PolicyFinding]:
-        """A default requirement ends with its work, so only a declared one counts."""
+        """A default requirement ends with its work, but `invariants` with the rules of a table."""
         name, _, requirement = obligation_id.rpartition("/")
         if is_intent_id(obligation_id):
             return
         old = self._base.find_obligations(name).get(obligation_id)
-        if old is None or old.requirement.is_default:
+        if old is None or (old.requirement.is_default and requirement != "invariants"):
             return
         new_name = next((new for new, known in self._old_names.items() if known == name), name)
         operation = self._report.get_operation(new_name)
         if (
             operation is not None
             and requirement not in operation.opt_outs
+            and not (old.requirement.is_default and self._has_left_table(name, operation))
             and f"{new_name}/{requirement}" not in self._report.find_obligations(new_name)
         ):
             tiers = self._collect_service_tiers(map(get_service_name, (name, new_name)))
             yield from self._iter_requiring_tier(new_name, requirement, tiers, operation.location)
+
+    def _has_left_table(self, old_name: str, operation: OperationSummary) -> bool:
+        """Tell whether `operation` no longer writes a table that still has rules."""
+        old = self._base.get_operation(old_name)
+        written = set(list_written_keys(old) if old else ()) - set(list_written_keys(operation))
+        declarations = filter(None, map(self._report.get_declaration, written))
+        return any(item.members.keys() & _TABLE_RULES for item in declarations)
 
     def _iter_requiring_tier(
         self, name: str, requirement: str, tiers: frozenset[str], location: Location | None
@@ -207,26 +241,14 @@ class PolicyRules:
         old, new = map(_map_intent_entries, (self._base, self._report))
         for obligation_id, (entries, location) in new.items():
             known = old.get(obligation_id, ([], None))[0]
-            for entry in (entry for entry in entries if entry not in known):
+            for entry in (e for e in entries if not any(other.covers(e) for other in known)):
                 tiers = self.collect_tiers(obligation_id)
-                yield from self._iter_long_acceptance(obligation_id, entry, known, tiers, location)
+                yield from self._iter_long_acceptance(obligation_id, entry, tiers, location)
 
     def _iter_long_acceptance(
-        self,
-        subject: str,
-        entry: _Entry,
-        known: Iterable[_Entry],
-        tiers: frozenset[str],
-        location: Location,
+        self, subject: str, entry: _Entry, tiers: frozenset[str], location: Location
     ) -> Iterator[PolicyFinding]:
-        """An entry that the base has may stay, so that a policy can start in a running project."""
-        day_count = min(map(self._policy.get_max_days, tiers))
-        if day_count == float("inf") or any(
-            (old.requirement, old.target) == (entry.requirement, entry.target)
-            and old.kind in (None, entry.kind)
-            and not is_extended(old.expires, entry.expires)
-            for old in known
-        ):
+        if (day_count := min(map(self._policy.get_max_days, tiers))) == math.inf:
             return
         last_date = (self._date + datetime.timedelta(day_count)).isoformat()
         if is_extended(last_date, entry.expires):

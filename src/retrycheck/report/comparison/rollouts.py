@@ -38,7 +38,10 @@ def iter_rollout_changes(base: LazyReport, report: LazyReport) -> Iterator[Chang
             )
         elif item.verdict != "proven":
             keys, is_disproof = tuple(f.key for f in item.findings), item.verdict == "disproven"
-            yield msgspec.structs.replace(change, findings=keys, is_disproof=is_disproof)
+            is_unfinished = item.check_cause in TRANSIENT_CAUSES
+            yield msgspec.structs.replace(
+                change, findings=keys, is_disproof=is_disproof, is_unfinished=is_unfinished
+            )
 
 
 def iter_further_calls(

@@ -19,7 +19,6 @@ from retrycheck.report.comparison.field_renames import get_field_types, list_rep
 from retrycheck.report.comparison.fields import Members, list_predecessors
 from retrycheck.report.comparison.hidden_steps import (
     iter_hidden_steps,
-    iter_new_assumptions,
     iter_opted_out_steps,
 )
 from retrycheck.report.comparison.renames import (
@@ -63,7 +62,6 @@ class WeakeningFinder:
         rename_subject = partial(self._renames.rename_subject, old_name)
         if base.check_digest != current.check_digest:
             yield from self._iter_hidden_steps(base.id, base.findings, current.findings)
-            yield from iter_new_assumptions(base, current, self._renames)
         if name not in self._renames.new and base.requirement == current.requirement:
             return
         old_operation = self._base.get_operation(old_name) or _NO_OPERATION

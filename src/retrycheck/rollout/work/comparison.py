@@ -49,6 +49,7 @@ class WorkLoss(NamedTuple):
     reason: str
     step_index: int | None = None
     repair_targets: tuple[str, ...] = ()
+    target: str = ""
 
 
 def iter_work_losses(releases: Releases) -> Iterator[WorkLoss]:
@@ -194,11 +195,11 @@ class _WorkComparer:
                     f"{_describe_step(old)} moves to {moved[0].operation.name}, and no longer "
                     f"depends on {guard.describe_test()}"
                 )
-                yield WorkLoss(self._subject, reason, None, (target, guard.owner))
+                yield WorkLoss(self._subject, reason, None, (target, guard.owner), target)
         elif not self._is_done_elsewhere(old):
             is_kept = self._new and any(_has_same_target(old, new) for new in self._new.work)
             reason = f"{_describe_step(old)} is deleted"
-            yield WorkLoss(self._subject, reason, None, (target,) if is_kept else ())
+            yield WorkLoss(self._subject, reason, None, (target,) if is_kept else (), target)
 
     def _find_moved_step(self, old: StepProfile) -> tuple[_Release, StepProfile] | None:
         """Return a step that another operation gains on the target of `old`."""
@@ -258,7 +259,7 @@ class _WorkComparer:
 
         def create_loss(text: str, *owners: str) -> WorkLoss:
             targets = target, self._subject, *owners
-            return WorkLoss(self._subject, f"{subject} {text}", new.step.index, targets)
+            return WorkLoss(self._subject, f"{subject} {text}", new.step.index, targets, target)
 
         # A step can be split into one for each branch.
         copies = [new, *(other for other in self._unpaired if _is_same_work(new, other))]
@@ -266,13 +267,13 @@ class _WorkComparer:
             conditions = release.get_conditions(copies)
             if conditions[0] == NEVER and olds[0] in self._old.work:
                 reason = f"{subject} never takes effect, or is always rolled back"
-                yield WorkLoss(self._subject, reason, new.step.index)
+                yield WorkLoss(self._subject, reason, new.step.index, (), target)
             old_condition = self._diagrams.disjoin(*(old.condition for old in olds))
             for guard in self._list_lost_guards(old_condition, conditions):
                 yield create_loss(f"has lost its test of {guard.describe_test()}", guard.owner)
         if self._has_unchecked_key(olds[0], new):
             text = "gets another key, and the opt-out of idempotency hides that from the rollout"
-            yield WorkLoss(self._subject, f"{subject} {text}", new.step.index)
+            yield WorkLoss(self._subject, f"{subject} {text}", new.step.index, (), target)
         for old in olds:
             for exclusion in self._list_lost_exclusions(release, old, new):
                 yield create_loss(f"is no longer under {_describe_exclusion(exclusion)}")
@@ -361,7 +362,9 @@ class _WorkComparer:
             for name in sorted(_collect_columns(old) - kept) if table else ():
                 if table and name in table.columns and Source(old.step.table, name) not in gained:
                     reason = f"{_describe_step(new)} no longer sets {name}"
-                    yield WorkLoss(self._subject, reason, new.step.index, (old.step.table,))
+                    yield WorkLoss(
+                        self._subject, reason, new.step.index, (old.step.table,), old.step.table
+                    )
 
     def _iter_lost_failures(self, release: _Release) -> Iterator[WorkLoss]:
         """A `fail` guards the acknowledgement, without which the input is retried."""

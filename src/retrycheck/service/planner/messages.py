@@ -22,6 +22,7 @@ class ExecuteRun(Request, frozen=True):
     With `ownership`, a component that declares something for another makes the run invalid.
     `head_manifest` is that of the run's base, which it would replace. Later runs are likely to be
     edits of one that `is_base`. If it `may_fork`, long computations use further cores.
+    A run that `is_stand_in` starts no check.
     A run that `is_overdue` has held a planner past its end, and is only loaded, for its report.
     """
 
@@ -46,6 +47,7 @@ class ExecuteRun(Request, frozen=True):
     may_fork: bool = True
     is_overdue: bool = False
     owners: Owners = Owners()
+    is_stand_in: bool = False
 
 
 class PreloadModel(Request, frozen=True):
@@ -97,10 +99,13 @@ class ForkPlanner(Request, frozen=True):
 
 
 class SkipInheritedChecks(Request, frozen=True):
-    """`None`. The run stops waiting for those of `task_keys` that the model `base` needs too."""
+    """`None`. The run stops waiting for those of `task_keys` that the model `base` needs too.
+
+    Without `task_keys`, that applies to all its checks.
+    """
 
     run_key: str
-    task_keys: set[bytes]
+    task_keys: set[bytes] | None
     base: PreloadModel
 
 

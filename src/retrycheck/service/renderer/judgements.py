@@ -6,10 +6,9 @@ import msgspec
 
 from retrycheck.report.comparison.compare import compare_reports
 from retrycheck.report.comparison.policy import Regression, compare_under_policy
-from retrycheck.report.header import VERDICTS_BY_SEVERITY
-from retrycheck.report.reading import InvalidReportError, LazyReport
+from retrycheck.report.reading import InvalidReportError
 from retrycheck.report.settings import Outcome, ViewSettings
-from retrycheck.report.view import ReportView, format_comparison_summary
+from retrycheck.report.view import ReportView, create_empty_report, format_comparison_summary
 from retrycheck.service.renderer.messages import JudgeRun, Rendering
 from retrycheck.service.renderer.reports import open_stored_reports
 from retrycheck.service.report_cache import Page
@@ -36,7 +35,7 @@ def _build_judgement(
     report, base = open_stored_reports(pages, base_pages)
     if base is None:
         report = report.get_whole_report()
-        base = _create_empty_report(report)
+        base = create_empty_report(report)
     settings = ViewSettings(pending_components=call.pending_components)
     regressions: list[Regression] = []
     if call.policy is None:
@@ -45,13 +44,3 @@ def _build_judgement(
         comparison, regressions = compare_under_policy(base, report, call.policy, settings)
     outcome = ReportView(report, comparison, settings).outcome
     return Judgement(outcome, format_comparison_summary(comparison), regressions)
-
-
-def _create_empty_report(report: LazyReport) -> LazyReport:
-    """Return that of a model without declarations, against which every finding is new."""
-    header, counts = report.header, dict.fromkeys(VERDICTS_BY_SEVERITY, 0)
-    members = {name: getattr(header, name) for name in ("format", "checker_version", "options")}
-    members |= {"model_hash": "none", "summary": counts, "effective_summary": counts}
-    return LazyReport(
-        msgspec.json.encode(members | {"obligations": [], "digests": {}, "services": {}})
-    )
