@@ -88,7 +88,8 @@ def trace_engine(engine: Any) -> None:
 
     def record_begin(connection: Any) -> None:
         level = connection.get_execution_options().get("isolation_level")
-        if (level := level or connection.default_isolation_level) != "AUTOCOMMIT":
+        if not _is_autocommit(connection.connection.dbapi_connection):
+            level = level or connection.default_isolation_level
             get_recorder(connection).record_control(f"BEGIN ISOLATION LEVEL {level}")
 
     def record_query(
@@ -204,8 +205,7 @@ class TracedConnection(_Proxy):
                 self._recorder.record_control("ROLLBACK TO SAVEPOINT")
 
     def _record_query(self, query: Any, parameters: Any, cursor: Any) -> Any:
-        autocommit = getattr(self._target, "get_autocommit", lambda: self._target.autocommit)()
-        if not autocommit:
+        if not _is_autocommit(self._target):
             self._record_begin()
         text = query.as_string(self._target) if hasattr(query, "as_string") else query
         text = text.decode(errors="replace") if isinstance(text, bytes) else text
@@ -234,13 +234,33 @@ class _TracedCursor(_Proxy):
     def __iter__(self) -> Iterator[Any]:
         return iter(self._target)
 
+    def __getattr__(self, name: str) -> Any:
+        if name in ("callproc", "copy", "copy_expert", "copy_from"):
+            # `conform` does not understand this text, and so leaves the attempt unverified.
+            with self._connection._record_query(f"CALL {name}()", None, None):
+                pass
+        return self._connection if name == "connection" else super().__getattr__(name)
+
+    def stream(self, query: Any, parameters: Any = None, **options: Any) -> Iterator[Any]:
+        with self._connection._record_query(query, parameters, None):
+            pass
+        yield from self._target.stream(query, parameters, **options)
+
     def execute(self, query: Any, parameters: Any = None, **options: Any) -> Any:
         with self._connection._record_query(query, parameters, self._target):
-            return self._target.execute(query, parameters, **options)
+            result = self._target.execute(query, parameters, **options)
+        return self if result is self._target else result
 
     def executemany(self, query: Any, rows: Any, **options: Any) -> Any:
         with self._connection._record_query(query, None, self._target):
             return self._target.executemany(query, rows, **options)
+
+
+def _is_autocommit(connection: Any) -> bool:
+    """PyMySQL's `autocommit` is a method. SQLAlchemy sets that of the driver in each such mode."""
+    if hasattr(connection, "get_autocommit"):
+        return bool(connection.get_autocommit())
+    return bool(getattr(connection, "autocommit", False))
 
 
 def _format_key(key: object) -> str:

@@ -25,7 +25,7 @@ def test_text_has_both_lines_and_the_summary(conform, capsys):
         "  The table has no unique index on exactly (order_id).",
         "  = fix: Add the index. Otherwise model the real key, or declare `unique: false`.",
         "",
-        "SQL: 1 table compared with 1 statement",
+        "SQL: 1 table compared with 1 statement, read as PostgreSQL",
         "1 mismatch, 0 unverified",
     ]
 

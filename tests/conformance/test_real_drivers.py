@@ -108,3 +108,28 @@ def test_handler_conforms(conform, database_server, name):
     result = conform(MODEL, sql=SCHEMA, traces=traces)
     assert result.list_codes() == expected, result.output
     assert "3 attempts" in result.output
+
+
+SECOND_WRITE = '''"UPDATE stock SET count = 0 WHERE sku = 'a' RETURNING id"'''
+INSERT = 'cursor.execute("INSERT INTO inbox (id) VALUES (%s)", [order_id])'
+PLAIN_HANDLER = WRAPPER + DRIVER_HANDLER.replace(", autocommit=True", "").replace(
+    "connection.transaction()", "connection"
+)
+DRIFTS = {
+    "engine_in_autocommit": ORM_HANDLER.replace("SERIALIZABLE", "AUTOCOMMIT"),
+    "commit_through_cursor": PLAIN_HANDLER.replace(INSERT, f"{INSERT}; cursor.connection.commit()"),
+    "chained_execute": PLAIN_HANDLER.replace(INSERT, f"{INSERT}.execute({SECOND_WRITE})"),
+    "stream": PLAIN_HANDLER.replace(INSERT, f"{INSERT}; list(cursor.stream({SECOND_WRITE}))"),
+}
+
+
+@pytest.mark.parametrize(
+    ("handler", "exit_code"),
+    [(PLAIN_HANDLER, 0), *((text, 3 if "engine" in name else 1) for name, text in DRIFTS.items())],
+    ids=["control", *DRIFTS],
+)
+def test_helper_records_each_commit_and_write(conform, database_server, handler, exit_code):
+    url = database_server.get_url(database_server.create_database())
+    command = [sys.executable, "-c", PROGRAM.format(handler=handler), url, SCHEMA]
+    traces = subprocess.check_output(command, env=get_service_environment(), text=True)
+    assert conform(MODEL, sql=SCHEMA, traces=traces).exit_code == exit_code

@@ -110,6 +110,9 @@ def test_sql_of_alembic_conforms(conform, dialect):
     Path("versions/1.py").write_text(ALEMBIC_REVISION)
     command = [sys.executable, "-m", "alembic", "-x", dialect, "upgrade", "head", "--sql"]
     sql = subprocess.check_output(command, text=True)
+    if dialect == "mysql":
+        assert conform(MODEL, sql=sql).list_codes() == ["collation: table shop.payments: order_id"]
+        sql += "ALTER TABLE payments CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_bin;"
     result = conform(MODEL, sql=sql)
     assert (result.exit_code, result.list_codes("mismatch", "unverified", "note")) == (0, [])
     assert conform(MODEL, sql=sql.replace("UNIQUE INDEX", "INDEX")).exit_code == 1

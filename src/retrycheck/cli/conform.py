@@ -3,15 +3,22 @@
 import argparse
 from pathlib import Path
 
-from retrycheck.cli.destinations import get_format, protect_sources, write_blocks
+from retrycheck.cli.destinations import (
+    find_repository_path,
+    get_format,
+    protect_sources,
+    write_blocks,
+)
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.options import add_model_argument, read_source
 from retrycheck.cli.sources import add_source_arguments, get_source_paths, report_input_errors
 from retrycheck.conformance.bindings import read_bindings
 from retrycheck.conformance.declarations import read_declared_model
-from retrycheck.conformance.rendering import RENDERERS, format_summary
+from retrycheck.conformance.documents import format_path
+from retrycheck.conformance.rendering import RENDERERS, format_summary, relocate_findings
 from retrycheck.model.errors import InvalidModelError
 from retrycheck.model.linking.memo import pause_garbage_collection
+from retrycheck.schema.locations import Location
 
 _EPILOG = """
 It needs the extra `retrycheck[conform]`. Without `--service`, the sources must cover every service
@@ -61,6 +68,11 @@ def run_command(arguments: argparse.Namespace) -> int:
         comparison = compare_sources(model, Sources(**paths), bindings, arguments.service)
     exit_code = ExitCode.UNKNOWN if comparison.count_findings("unverified") else ExitCode.PROVEN
     exit_code = ExitCode.DISPROVEN if comparison.count_findings("mismatch") else exit_code
+    if get_format(arguments) in ("github", "sarif"):
+        default = Location(format_path(source.root / next(iter(source.files), "")), 1, 1)
+        comparison = relocate_findings(
+            comparison, lambda path: format_path(find_repository_path(path)), default
+        )
     report = RENDERERS.get(get_format(arguments), RENDERERS["text"])(comparison)
     write_blocks(arguments, [f"{report}\n".encode()], format_summary(comparison), exit_code)
     return exit_code

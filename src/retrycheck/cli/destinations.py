@@ -57,11 +57,16 @@ def get_model_root(arguments: argparse.Namespace) -> str:
     if root is None:
         return ""
     if get_format(arguments) != "text":
-        root = root.resolve()
-        repositories = (path for path in (root, *root.parents) if os.path.exists(path / ".git"))
-        root = Path(os.path.relpath(root, next(repositories, Path.cwd())))
+        root = find_repository_path(root)
     # A directory name need not be valid UTF-8, and every format has to be.
     return "" if root == Path() else root.as_posix().encode(errors="replace").decode()
+
+
+def find_repository_path(path: Path) -> Path:
+    """Return `path` relative to its git repository, or else to the working directory."""
+    path = path.resolve()
+    repositories = (each for each in (path, *path.parents) if os.path.exists(each / ".git"))
+    return Path(os.path.relpath(path, next(repositories, Path.cwd())))
 
 
 def protect_sources(arguments: argparse.Namespace, sources: Iterable[ModelSource]) -> None:

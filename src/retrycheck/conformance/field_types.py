@@ -11,7 +11,8 @@ def compare_types(subject: str, declared: FieldType, actual: FieldType) -> Itera
     def create_finding(code: str, message: str, hint: str) -> Finding:
         return Finding("mismatch", code, subject, message, declared.location, actual.location, hint)
 
-    if actual.is_optional and not declared.is_optional:
+    # An absent list is an empty one.
+    if actual.is_optional and not declared.is_optional and declared.kind != "list_of":
         message = "It can be null or absent, and the model says that it cannot."
         yield create_finding("nullability", message, "Declare it `optional`, or require it.")
     elif declared.is_optional and not actual.is_optional:

@@ -2,20 +2,44 @@
 
 import textwrap
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from urllib.parse import quote
 from xml.etree.ElementTree import Element, SubElement, indent, tostring
 
 import msgspec
+from msgspec.structs import replace
 
 from retrycheck.conformance.findings import Comparison, Finding, format_count
 from retrycheck.model.errors import format_location
 from retrycheck.model.escaping import escape_controls
+from retrycheck.report.formats import sarif
 from retrycheck.schema.locations import Location
 
 _WIDTH = 100
 _LEVELS = {"mismatch": "error", "unverified": "warning"}
 _MESSAGE_ESCAPES = {ord("%"): "%25", ord("\n"): "%0A"}
 _PROPERTY_ESCAPES = _MESSAGE_ESCAPES | {ord(":"): "%3A", ord(","): "%2C"}
+
+
+def relocate_findings(
+    comparison: Comparison, convert_path: Callable[[Path], str], default: Location
+) -> Comparison:
+    """Convert each file name. A finding without a location gets `default`, as SARIF needs one."""
+
+    def convert_location(location: Location | None) -> Location | None:
+        return location and replace(location, file=convert_path(Path(location.file)))
+
+    findings = [
+        replace(
+            finding,
+            model_location=convert_location(
+                finding.model_location if _list_locations(finding) else default
+            ),
+            source_location=convert_location(finding.source_location),
+        )
+        for finding in comparison.findings
+    ]
+    return replace(comparison, findings=findings)
 
 
 def format_summary(comparison: Comparison) -> str:
@@ -95,9 +119,7 @@ def _render_sarif(comparison: Comparison) -> str:
             {
                 "ruleId": finding.code,
                 "level": _LEVELS.get(finding.label, "note"),
-                "message": {
-                    "text": format_finding(finding).replace("[", r"\[").replace("]", r"\]")
-                },
+                "message": {"text": format_finding(finding).translate(sarif.MESSAGE_ESCAPES)},
                 "locations": locations[:1],
                 "relatedLocations": locations[1:],
             }

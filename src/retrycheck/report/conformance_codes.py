@@ -1,15 +1,20 @@
 """Explains the codes of the findings of `conform`, for `explain` and the reference."""
 
 CONFORMANCE_EXPLANATIONS = {
-    "missing-table": "SQL: the schema lacks a table of the model.",
+    "missing-table": "SQL: the schema lacks a table of the model. That of an outbox is unverified.",
     "missing-column": "SQL: the table lacks a column of the model. Further columns are allowed.",
     "missing-unique-index": "SQL: no unique index is on exactly the `key`, or on an entry of "
-    "`unique_indexes`. An index that is partial, deferred, or on a prefix or an expression does "
-    "not count.",
+    "`unique_indexes`. An index that is partial, deferrable, missing on a partition, or on a "
+    "prefix or an expression does not count.",
+    "collation": "SQL, unverified: a unique index may take two texts that differ in case or "
+    "accents to be equal, as under `citext` or MySQL's default collation.",
     "undeclared-unique-index": "SQL: an index can reject a row that the model inserts. An index "
     "that includes a declared key cannot, nor can one on a generated column that the model omits.",
-    "durability": "SQL: the table is `UNLOGGED`, or its engine has no transactions.",
-    "trigger": "SQL, unverified: the table has a trigger or a rule.",
+    "durability": "SQL: a table, an outbox or a partition is `UNLOGGED`, or its engine has no "
+    "transactions.",
+    "trigger": "SQL, unverified: the table has a trigger, a rule or row-level security, or is "
+    "named in the code of an event or of another table's trigger.",
+    "skipped-files": "SQL, a note: these files of a directory undo a migration.",
     "unmodelled-tables": "SQL, a note: the model lacks these tables of the schema.",
     "nullability": "SQL and AsyncAPI: a key column can be null, or another column or a field is "
     "nullable on only one side. A property that is not `required` is nullable.",
@@ -36,7 +41,8 @@ CONFORMANCE_EXPLANATIONS = {
     "test decides it. An attempt has failed if its span is an error, or its response is 408, 409, "
     "429 or 5xx. It may fail anywhere, but not after committing a part of a transaction. After an "
     "error, only `on_error`, `on_timeout` or a failure may follow. An error response to a call is "
-    "a timeout, unless the bindings name its outcome. An acknowledgement must follow the last "
+    "a timeout, unless the bindings name its outcome. A poller's query must agree with its "
+    "`poll`. A return and an acknowledgement must follow the end of the last "
     "step, unless the operation's facts say that messages can be dropped.",
     "key": "Traces: two attempts of one input use different keys in a step, or a key does not "
     "follow the recorded fields as the model's does. It is unverified if no retry shows the key of "
@@ -54,6 +60,7 @@ CONFORMANCE_EXPLANATIONS = {
     "`signal`.",
     "limit": "Traces, unverified: one attempt can be matched with the steps in over 20,000 ways.",
     "statement-not-understood": "SQL, unverified: a statement may change the schema, as `CALL`, "
-    "`\\i` or a `DO` block with DDL may. A dump has none of those. Traces, unverified: a statement "
-    "is a `CALL`, a `MERGE`, a function or a rollback to a savepoint.",
+    "`\\i` or a `DO` block with DDL may, or a migration is not SQL. A dump has none of those. "
+    "Traces, unverified: a statement is a `CALL`, a `MERGE`, a function or a rollback to a "
+    "savepoint. Or work overlaps the next step, or a write is on another connection than its lock.",
 }

@@ -39,7 +39,7 @@ class Action(NamedTuple):
 
 @dataclass
 class Channel:
-    """`messages` is keyed by the first name of each."""
+    """`messages` is keyed by the first name of each, with underscores to make it unique."""
 
     address: str
     location: Location
@@ -67,6 +67,7 @@ class _Reader:
     def __init__(self) -> None:
         self.resolver = Resolver()
         self.channels: dict[str, Channel] = {}
+        self._nodes: dict[tuple[str, str], Node] = {}
 
     def read_version_2(self, root: Node) -> None:
         resolve = self.resolver.resolve_member
@@ -117,7 +118,7 @@ class _Reader:
         return self.channels.setdefault(address, Channel(address, node.get_key_location()))
 
     def _add_message(self, channel: Channel, key: str, reference: Node) -> str:
-        resolve, node = self.resolver.resolve_member, self.resolver.resolve_node(reference)
+        node = self.resolver.resolve_node(reference)
         parts = [node, *map(self.resolver.resolve_node, list_items(node, "traits"))]
         candidates = (
             *(get_text(part, "name") for part in parts),
@@ -126,20 +127,25 @@ class _Reader:
             _get_reference_name(reference),
         )
         names = tuple(dict.fromkeys(filter(None, candidates))) or (f"message_{node.line}",)
-        if names[0] in channel.messages:
-            return names[0]
+        key = names[0]
+        # Two versions of a message can have one name.
+        while key in channel.messages:
+            if self._nodes[channel.address, key] is node:
+                return key
+            key += "_"
+        self._nodes[channel.address, key] = node
         schema_format = next(filter(None, (get_text(part, "schemaFormat") for part in parts)), "")
         fields: Fields = {}
         try:
             for part in reversed(parts):
                 fields |= read_fields(self.resolver, get_member(part, "headers"))
-            fields |= read_fields(self.resolver, resolve(node, "payload"), schema_format)
+            fields |= read_fields(self.resolver, get_member(node, "payload"), schema_format)
             unsupported_format = ""
         except UnsupportedSchemaError as error:
             unsupported_format = str(error)
         location = node.get_key_location()
-        channel.messages[names[0]] = Message(names, fields, unsupported_format, location)
-        return names[0]
+        channel.messages[key] = Message(names, fields, unsupported_format, location)
+        return key
 
 
 def _get_reference_name(node: Node) -> str:

@@ -31,20 +31,27 @@ class UnsupportedSchemaError(Exception):
 
 def read_fields(resolver: Resolver, schema: Node | None, schema_format: str = "") -> Fields:
     """The objects on the path to a field have no entry of their own."""
-    schema = resolver.resolve_member(schema)
+    schema = _resolve_schema(resolver, schema, schema_format)
     if inner_format := get_text(schema, "schemaFormat"):
-        schema, schema_format = resolver.resolve_member(schema, "schema"), inner_format
+        schema_format = inner_format
+        schema = _resolve_schema(resolver, get_member(schema, "schema"), schema_format)
     if schema is None:
         return {}
     flattener = _Flattener(resolver)
     if "avro" in schema_format:
         fields = flattener.flatten_avro(schema, "", ())
-    elif not schema_format or any(name in schema_format for name in ("api", "schema+")):
-        fields = flattener.flatten_json(schema, "", ())
     else:
-        raise UnsupportedSchemaError(schema_format)
+        fields = flattener.flatten_json(schema, "", ())
     parents = {path.rpartition(".")[0] for path in fields} | {""}
     return {path: item for path, item in fields.items() if path not in parents}
+
+
+def _resolve_schema(resolver: Resolver, schema: Node | None, schema_format: str) -> Node | None:
+    """A reference in another format need not lead to YAML."""
+    is_supported = not schema_format or any(n in schema_format for n in ("avro", "api", "schema+"))
+    if schema is not None and not is_supported:
+        raise UnsupportedSchemaError(schema_format)
+    return resolver.resolve_member(schema)
 
 
 def unite_fields(alternatives: list[Fields]) -> Fields:

@@ -69,7 +69,7 @@ def _split_paths(paths: list[Path]) -> list[Block | Choice]:
     return [Choice(merge_paths(first), others)]
 
 
-def _read_units(events: Iterator[Event], is_nested: bool) -> Path:
+def _read_units(events: Iterator[Event], is_nested: bool, has_transaction: bool = False) -> Path:
     units = list[Unit]()
     for event in events:
         if event.kind in ("commit", "unlock", "rollback") and is_nested:
@@ -77,12 +77,16 @@ def _read_units(events: Iterator[Event], is_nested: bool) -> Path:
             units += [Unit(event)] * (event.kind == "rollback" and has_written)
             break
         if event.kind == "begin":
-            body = _read_units(events, is_nested=True)
+            body = _read_units(events, is_nested=True, has_transaction=True)
             units += [Unit(event, body)] * bool(body)
         elif event.kind == "lock" and event.outcome != "false":
-            units.append(Unit(event._replace(outcome=""), _read_units(events, is_nested=True)))
+            body = _read_units(events, True, has_transaction)
+            units.append(Unit(event._replace(outcome=""), body))
         elif event.kind == "return":
             units += [Unit(event)] * (event.outcome not in ("", "ok"))
+        elif has_transaction and event.kind in TABLE_KINDS[1:] and not event.isolation:
+            mode = f"{event.format_step()} on another connection than the transaction's"
+            units.append(Unit(Event("unknown", mode=mode)))
         elif event.kind in (*TABLE_KINDS, "publish", "call", "unknown"):
             units.append(Unit(event._replace(outcome="", isolation="")))
     return _fold_loops(units)

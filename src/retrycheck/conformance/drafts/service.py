@@ -24,8 +24,9 @@ from retrycheck.conformance.findings import Finding, InputError
 from retrycheck.conformance.sql.catalog import Catalog
 from retrycheck.conformance.sql.comparison import is_ignored_table
 from retrycheck.conformance.sql.statements import read_catalog
-from retrycheck.conformance.traces.attempts import Attempt, Entry, SpanStore
+from retrycheck.conformance.traces.attempts import SpanStore
 from retrycheck.conformance.traces.events import WORK_KINDS, Event, EventReader
+from retrycheck.conformance.traces.records import Attempt, Entry
 from retrycheck.conformance.traces.relays import is_relay
 
 _HEADER = "# A draft. It loads once each TODO is replaced. Paths that no trace took are missing.\n"

@@ -1,14 +1,21 @@
 """Compare the tables of a model with a catalog, in both directions."""
 
+import itertools
 from collections.abc import Iterator
 
-from retrycheck.conformance.bindings import Bindings, TableBinding, matches_any
+from retrycheck.conformance.bindings import Bindings, TableBinding, list_outboxes, matches_any
 from retrycheck.conformance.declarations import Index, Service, Table
 from retrycheck.conformance.field_types import compare_types
 from retrycheck.conformance.findings import Comparison, Finding, format_count, format_names
 from retrycheck.conformance.sql.catalog import Catalog, Constraint, SqlTable
+from retrycheck.conformance.sql.table_defects import (
+    iter_indirect_writers,
+    iter_outbox_findings,
+    iter_table_defects,
+)
 from retrycheck.schema.locations import Location
 
+_EXACT_NUMBER_TYPES = ("numeric", "decimal", "dec", "money", "bit")
 MIGRATION_TABLES = (
     *("alembic_version", "flyway_schema_history", "schema_migrations", "goose_db_version"),
     *("django_migrations", "databasechangelog*", "_prisma_migrations", "ar_internal_metadata"),
@@ -19,7 +26,11 @@ def compare_catalog(services: list[Service], catalog: Catalog, bindings: Binding
     findings, bound_names = list(catalog.findings), set[str]()
     for service in services:
         service_binding = bindings.get_service(service.name)
-        names = [outbox.table.lower() for outbox in service_binding.outboxes.values()]
+        names = []
+        for outbox in sorted(list_outboxes(service)):
+            outbox_binding = service_binding.outboxes.get(outbox)
+            names.append((outbox_binding.table if outbox_binding else outbox).lower())
+            findings += iter_outbox_findings(service, outbox, names[-1], catalog)
         for table in service.tables.values():
             binding = service_binding.get_table(table.name)
             names.append(binding.name)
@@ -35,17 +46,19 @@ def compare_catalog(services: list[Service], catalog: Catalog, bindings: Binding
                 Finding("mismatch", "missing-table", subject, message, table.location, hint=hint)
             )
         bound_names |= {name.rpartition(".")[2] for name in names}
+    findings += iter_indirect_writers(catalog, bound_names)
     if other_names := [
         name
-        for _, name in catalog.tables
-        if name not in bound_names and not is_ignored_table(name, bindings)
+        for (_, name), table in catalog.tables.items()
+        if not (name in bound_names or table.parent or is_ignored_table(name, bindings))
     ]:
         message = f"These tables are not in the model: {', '.join(other_names)}."
         findings.append(Finding("note", "unmodelled-tables", "schema", message))
     table_count = sum(len(service.tables) for service in services)
     summary = (
         f"SQL: {format_count(table_count, 'table')} compared with "
-        f"{format_count(catalog.statement_count, 'statement')}"
+        f"{format_count(catalog.statement_count, 'statement')}, "
+        f"read as {'MySQL' if catalog.is_mysql else 'PostgreSQL'}"
     )
     return Comparison(findings, [summary])
 
@@ -60,6 +73,11 @@ def find_surrogate_keys(table: SqlTable) -> set[str]:
     return {index.columns[0] for index in indexes if table.columns[index.columns[0]].is_generated}
 
 
+def _list_exact_indexes(table: SqlTable, columns: set[str]) -> list[Constraint]:
+    indexes = table.list_unique_indexes()
+    return [index for index in indexes if set(index.columns) == columns and not index.restriction]
+
+
 class _TableComparison:
     def __init__(self, subject: str, table: Table, binding: TableBinding, actual: SqlTable) -> None:
         self._subject = subject
@@ -71,23 +89,12 @@ class _TableComparison:
     def iter_findings(self, catalog: Catalog) -> Iterator[Finding]:
         yield from self._compare_columns(catalog)
         for index in self._unique_indexes:
-            yield from self._check_declared_index(index)
-        for actual_index in self._actual.list_unique_indexes():
-            yield from self._check_actual_index(actual_index)
-        if defect := self._actual.durability_defect:
-            message, hint = f"The table {defect}.", "Use a durable, transactional table."
-            yield self._create_finding("durability", "", message, None, self._actual.location, hint)
-        for trigger in self._actual.constraints:
-            if trigger.kind == "trigger":
-                yield Finding(
-                    "unverified",
-                    "trigger",
-                    f"{self._subject}: {trigger.name}",
-                    "A trigger or rule of the table runs code that is not compared.",
-                    self._table.location,
-                    trigger.location,
-                    "If the steps cover what it does, `accept` this in the bindings.",
-                )
+            yield from self._check_declared_index(index, catalog)
+        for table in (self._actual, *catalog.list_partitions(self._actual)):
+            for actual_index in table.list_unique_indexes():
+                if table is self._actual or not actual_index.is_inherited:
+                    yield from self._check_actual_index(actual_index, table)
+        yield from iter_table_defects(self._subject, self._table.location, self._actual, catalog)
 
     def _compare_columns(self, catalog: Catalog) -> Iterator[Finding]:
         table = self._table
@@ -110,18 +117,38 @@ class _TableComparison:
                         "nullability", name, message, location, column.location, hint
                     )
             elif name in table.columns:
-                subject = f"{self._subject}: {name}"
-                yield from compare_types(subject, table.columns[name], catalog.get_type(column))
+                declared, actual = table.columns[name], catalog.get_type(column)
+                if declared.kind in ("int", "bool") and column.type_name not in _EXACT_NUMBER_TYPES:
+                    actual = actual._replace(kind=actual.kind or column.type_name)
+                yield from compare_types(f"{self._subject}: {name}", declared, actual)
 
-    def _check_declared_index(self, index: Index) -> Iterator[Finding]:
+    def _check_declared_index(self, index: Index, catalog: Catalog) -> Iterator[Finding]:
         columns, actual_indexes = self._get_columns(index), self._actual.list_unique_indexes()
-        if any(set(item.columns) == columns and not item.restriction for item in actual_indexes):
+        partitions = catalog.list_partitions(self._actual)
+        exact = _list_exact_indexes(self._actual, columns)
+        is_on_partitions = all(_list_exact_indexes(each, columns) for each in partitions)
+        if exact := [item for item in exact if is_on_partitions or not item.is_parent_only]:
+            for item, name in itertools.product(exact, sorted(columns)):
+                if cause := catalog.describe_coarse_equality(self._actual, item, name):
+                    yield Finding(
+                        "unverified",
+                        "collation",
+                        f"{self._subject}: {name}",
+                        f"Under {cause}, the index {item.name} may take `a` for `A`.",
+                        index.location,
+                        item.location,
+                        "Use a binary collation. If no two values differ only in case or accents, "
+                        "`accept` this in the bindings.",
+                    )
             return
         message = f"The table has no unique index on exactly {format_names(index.columns)}."
         location = self._actual.location
         if similar := [item for item in actual_indexes if columns <= set(item.columns)]:
             location = similar[0].location
-            restriction = similar[0].restriction or f"is on {format_names(similar[0].columns)}"
+            restriction = similar[0].restriction or (
+                "is missing on a partition" if set(similar[0].columns) == columns else ""
+            )
+            restriction = restriction or f"is on {format_names(similar[0].columns)}"
             message += f" The index {similar[0].name} {restriction}."
         hint = "Add the index. Otherwise model the real key, or declare `unique: false`."
         yield self._create_finding(
@@ -133,15 +160,19 @@ class _TableComparison:
             hint,
         )
 
-    def _check_actual_index(self, index: Constraint) -> Iterator[Finding]:
+    def _check_actual_index(self, index: Constraint, table: SqlTable) -> Iterator[Finding]:
         columns = set(index.columns)
         modelled = set(map(self._binding.get_column_name, self._table.list_column_names()))
-        generated = {name for name in columns if self._actual.columns[name].is_generated}
+        generated = {name for name in columns if table.columns[name].is_generated}
         is_new_in_each_row = (
             generated | {self._binding.surrogate_key.lower()}
         ) & columns - modelled
         # An index on more columns than a declared one rejects no further row.
         keys = list(map(self._get_columns, self._unique_indexes))
+        if not index.are_nulls_distinct:
+            # The model's other indexes admit any number of rows with null.
+            required = {name for name in columns if not table.columns[name].is_nullable}
+            keys = [k for k in keys if k <= required or k == self._get_columns(self._table.key)]
         if is_new_in_each_row or (not index.is_coarse and any(key <= columns for key in keys)):
             return
         restriction = f", which {index.restriction}," if index.restriction else ""

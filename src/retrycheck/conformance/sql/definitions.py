@@ -13,13 +13,20 @@ _CONSTRAINT_STARTS = ("CONSTRAINT", "PRIMARY KEY", "UNIQUE", "FOREIGN KEY", "CHE
 _MYSQL_INDEX_STARTS = ("KEY", "INDEX", "FULLTEXT", "SPATIAL")
 _COLUMN_PHRASES = (
     *("NOT NULL", "PRIMARY KEY", "UNIQUE", "CONSTRAINT", "NULLS NOT DISTINCT", "AS IDENTITY"),
-    *("INITIALLY DEFERRED", "REFERENCES", "CHECK"),
+    *("INITIALLY DEFERRED", "NOT DEFERRABLE", "DEFERRABLE", "REFERENCES", "CHECK"),
+    *("COLLATE", "CHARACTER SET", "CHARSET", "BINARY"),
 )
+_INDEX_OPTIONS = (
+    *("NULLS NOT DISTINCT", "WHERE", "INITIALLY DEFERRED", "NOT DEFERRABLE", "DEFERRABLE"),
+    "INCLUDE",
+)
+_MYSQL_TABLE_OPTIONS = ("ENGINE", "CONVERT TO", "CHARACTER SET", "CHARSET", "COLLATE")
+_ROW_SECURITY = "row_level_security"
 # The actions that change no column, no unique index and no trigger.
 _NEUTRAL_ACTIONS = (
     *("OWNER TO", "REPLICA IDENTITY", "CLUSTER ON", "SET WITHOUT", "SET TABLESPACE", "SET ACCESS"),
     *("SET (", "RESET (", "VALIDATE CONSTRAINT", "ENABLE", "DISABLE", "FORCE", "NO FORCE"),
-    *("ATTACH PARTITION", "DETACH PARTITION", "ADD PARTITION", "DROP PARTITION", "PARTITION BY"),
+    *("ENGINE", "ADD PARTITION", "DROP PARTITION", "PARTITION BY"),
     *("ALGORITHM", "LOCK", "AUTO_INCREMENT", "COMMENT", "CONVERT TO", "DEFAULT", "CHARACTER SET"),
     *("CHARSET", "COLLATE", "ROW_FORMAT", "ALTER CHECK", "ALTER CONSTRAINT"),
     *("DROP FOREIGN KEY", "DROP CHECK", "REORGANIZE PARTITION", "TRUNCATE PARTITION"),
@@ -29,7 +36,10 @@ UNLOGGED_DEFECT = "is UNLOGGED, so a crash empties it"
 
 
 class TableEditor:
-    def __init__(self, catalog: Catalog, table: SqlTable) -> None:
+    """`is_parent_only` stands for `ONLY` before the name of the table."""
+
+    def __init__(self, catalog: Catalog, table: SqlTable, is_parent_only: bool = False) -> None:
+        self._is_parent_only = is_parent_only
         self._catalog = catalog
         self._table = table
         # In PostgreSQL, these can be the names of columns.
@@ -57,20 +67,25 @@ class TableEditor:
             if index.kind != "other":
                 self._table.get_column(name)
             index.columns.append(name)
-        options = ("NULLS NOT DISTINCT", "WHERE", "INITIALLY DEFERRED")
-        while phrase := cursor.seek_phrase(*options):
-            _apply_index_option(index, phrase)
-        self._table.add_constraint(index, suffix, self._catalog.is_mysql)
+            if part.seek_phrase("COLLATE"):
+                index.collations[name] = part.take_qualified_name()[-1]
+        _apply_index_options(index, cursor)
+        index.is_parent_only = self._is_parent_only
+        self._catalog.add_constraint(self._table, index, suffix)
 
     def apply_action(self, cursor: Cursor) -> None:
-        if cursor.find_phrase(*_NEUTRAL_ACTIONS, *["ALTER INDEX"] * self._catalog.is_mysql):
-            return
-        if cursor.take_phrase("SET LOGGED"):
+        location = cursor.get_location()
+        if phrase := cursor.take_phrase("ENABLE ROW LEVEL", "DISABLE ROW LEVEL"):
+            self.drop_constraint(_ROW_SECURITY, is_optional=True)
+            if phrase.startswith("ENABLE"):
+                self._table.constraints.append(Constraint("trigger", _ROW_SECURITY, [], location))
+        elif cursor.find_phrase(*_NEUTRAL_ACTIONS, *["ALTER INDEX"] * self._catalog.is_mysql):
+            # MySQL separates the options of a table with spaces.
+            self.apply_options(cursor, is_new=False)
+        elif cursor.take_phrase("SET LOGGED"):
             self._table.durability_defect = ""
         elif cursor.take_phrase("SET UNLOGGED"):
             self._table.durability_defect = UNLOGGED_DEFECT
-        elif cursor.take_phrase("ENGINE"):
-            self.set_engine(cursor)
         else:
             actions = {
                 "ADD": self._add,
@@ -82,7 +97,38 @@ class TableEditor:
             }
             actions[cursor.expect_phrase(*actions)](cursor)
 
-    def set_engine(self, cursor: Cursor) -> None:
+    def apply_options(self, cursor: Cursor, is_new: bool) -> None:
+        """`cursor` is after the columns of a table that `is_new`, or at an action."""
+        table, is_converted = self._table, False
+        phrases = _MYSQL_TABLE_OPTIONS * self._catalog.is_mysql
+        while phrase := cursor.seek_phrase(*phrases, *("INHERITS", "SELECT") * is_new):
+            if phrase in ("INHERITS", "SELECT"):
+                raise StatementError(f"the columns that {phrase} adds are unknown")
+            if phrase == "ENGINE":
+                self._set_engine(cursor)
+            elif phrase == "CONVERT TO":
+                is_converted = True
+            else:
+                table.collation = _read_collation(phrase, cursor)
+        for column in table.columns.values():
+            if is_converted or (is_new and not column.collation):
+                column.collation = table.collation
+
+    def merge_equal_indexes(self) -> None:
+        """PostgreSQL's `CREATE TABLE` builds one index for equal constraints."""
+        kept: dict[object, Constraint] = {}
+        for index in sorted(self._table.list_unique_indexes(), key=lambda i: i.kind != "primary"):
+            key = (*index.columns, index.restriction, index.are_nulls_distinct)
+            if (first := kept.setdefault((key, *index.included_columns), index)) is not index:
+                self._table.constraints.remove(index)
+                if self._has_default_name(first) and not self._has_default_name(index):
+                    first.name = index.name
+
+    def _has_default_name(self, index: Constraint) -> bool:
+        stem = next(self._table.iter_default_names(index, is_mysql=False))
+        return index.name.rstrip("0123456789") == stem
+
+    def _set_engine(self, cursor: Cursor) -> None:
         cursor.take_phrase("=")
         engine = cursor.take_name()
         defect = f"has the engine {engine}, which has no transactions"
@@ -141,6 +187,10 @@ class TableEditor:
         elif cursor.take_phrase("SET DATA TYPE", "TYPE"):
             changed = read_column_type(self._catalog, cursor)
             column.type_name, column.literals = changed.type_name, changed.literals
+            has_collation = cursor.seek_phrase("COLLATE")
+            column.collation = (
+                _read_collation("COLLATE", cursor) if has_collation else changed.collation
+            )
         elif cursor.take_phrase("SET DEFAULT", "DROP DEFAULT", "DROP IDENTITY"):
             column.is_generated = _has_generator(cursor)
         elif cursor.take_phrase("ADD GENERATED"):
@@ -162,11 +212,11 @@ class TableEditor:
         table, is_mysql = self._table, self._catalog.is_mysql
         location, name = cursor.get_location(), cursor.take_name()
         column = table.columns[name] = read_column_type(self._catalog, cursor)
-        column.location = location
+        column.location, column.collation = location, column.collation or table.collation
         column.is_generated |= _has_generator(cursor)
         constraint_name, index = "", None
         if is_mysql and column.type_name == "serial":
-            table.add_constraint(Constraint("unique", "", [name], location), "key", is_mysql)
+            self._catalog.add_constraint(table, Constraint("unique", "", [name], location), "key")
         while phrase := cursor.seek_phrase(*_COLUMN_PHRASES):
             if phrase == "CONSTRAINT":
                 constraint_name = cursor.take_name()
@@ -177,9 +227,11 @@ class TableEditor:
             elif phrase in ("PRIMARY KEY", "UNIQUE"):
                 kind, suffix = ("unique", "key") if phrase == "UNIQUE" else ("primary", "pkey")
                 index = Constraint(kind, constraint_name, [name], location)
-                table.add_constraint(index, suffix, is_mysql)
+                self._catalog.add_constraint(table, index, suffix)
             elif phrase in ("REFERENCES", "CHECK"):
                 index = None
+            elif phrase in ("COLLATE", "CHARACTER SET", "CHARSET", "BINARY"):
+                column.collation = _read_collation(phrase, cursor)
             elif index is not None:
                 _apply_index_option(index, phrase)
             if constraint_name and not table.find_constraint(constraint_name):
@@ -205,7 +257,7 @@ class TableEditor:
         cursor.take_phrase("KEY", "INDEX")
         _apply_index_option(index, cursor.take_phrase("NULLS NOT DISTINCT", "NULLS DISTINCT"))
         if cursor.take_phrase("USING INDEX"):
-            self._promote_index(index, cursor.take_name())
+            _apply_index_options(self._promote_index(index, cursor.take_name()), cursor)
             return
         if not cursor.find_phrase("(", "USING"):
             index.name = cursor.take_name()
@@ -215,13 +267,16 @@ class TableEditor:
         if phrase == "EXCLUDE":
             index.restriction, index.is_coarse = "is an exclusion constraint", True
 
-    def _promote_index(self, constraint: Constraint, index_name: str) -> None:
+    def _promote_index(self, constraint: Constraint, index_name: str) -> Constraint:
         index = self._table.find_constraint(index_name)
         if index is None:
             raise StatementError(f"the table {self._table.name} has no index {index_name}")
         self._table.constraints.remove(index)
         index.kind, index.name = constraint.kind, constraint.name or index.name
-        self._table.add_constraint(index, "", self._catalog.is_mysql)
+        self._catalog.add_constraint(
+            self._table, index, "pkey" if index.kind == "primary" else "key"
+        )
+        return index
 
 
 def read_column_type(catalog: Catalog, cursor: Cursor) -> Column:
@@ -244,6 +299,24 @@ def _has_generator(cursor: Cursor) -> bool:
     )
 
 
+def _read_collation(phrase: str, cursor: Cursor) -> str:
+    """A character set of MySQL stands for its default collation."""
+    if phrase == "BINARY":
+        return "binary"
+    cursor.take_phrase("=")
+    name = cursor.take_qualified_name()[-1]
+    return name if phrase == "COLLATE" or name == "binary" else f"of {name}"
+
+
+def _apply_index_options(index: Constraint, cursor: Cursor) -> None:
+    while phrase := cursor.seek_phrase(*_INDEX_OPTIONS):
+        if phrase == "INCLUDE":
+            index.included_columns += (
+                item.take_name() for item in cursor.take_group().iter_items()
+            )
+        _apply_index_option(index, phrase)
+
+
 def _apply_index_option(index: Constraint, phrase: str) -> None:
     if phrase == "NULLS NOT DISTINCT":
         index.are_nulls_distinct = False
@@ -251,6 +324,8 @@ def _apply_index_option(index: Constraint, phrase: str) -> None:
         index.restriction = "is partial"
     elif phrase == "INITIALLY DEFERRED":
         index.restriction = "is checked only at the commit"
+    elif phrase == "DEFERRABLE":
+        index.restriction = index.restriction or "is deferrable, which ON CONFLICT refuses"
 
 
 def _is_default_name_of_check(name: str) -> bool:

@@ -10,18 +10,29 @@ from retrycheck.conformance.documents import format_path, read_bytes
 from retrycheck.conformance.findings import InputError
 from retrycheck.schema.locations import Location
 
-_MYSQL_MARKER = re.compile(
-    r"^(?:-- (?:MySQL|MariaDB) dump|DELIMITER\s)"
-    r"|^(?:(?!--)[^'\n])*?(?:\b(?:TABLE|EXISTS)\s+`|\bAUTO_INCREMENT\b|\bENGINE\s*=)",
-    re.IGNORECASE | re.MULTILINE,
-)
-# goose, sql-migrate and dbmate keep the inverse of a migration in its file.
-_DOWN_SECTION = re.compile(
-    r"^--\s*(?:\+goose |\+migrate |migrate:)down\b"
-    r".*?(?=^--\s*(?:\+goose |\+migrate |migrate:)up\b|\Z)",
+_MYSQL_HEADER = re.compile(r"^-- (?:MySQL|MariaDB) dump", re.MULTILINE)
+_COMMENT_OR_DATA = re.compile(
+    r"--[^\n]*|/\*.*?\*/|'[^']*+'|(\$\w*\$).*?\1|\bFROM\s+stdin;.*?^\\\.",
     re.IGNORECASE | re.MULTILINE | re.DOTALL,
 )
-_DOWN_FILE = re.compile(r"U\d[\d._]*__.*|(?:.*[._])?(?:down|rollback|undo)\.sql")
+_MYSQL_MARKER = re.compile(
+    r"^DELIMITER\s|\b(?:TABLE|EXISTS)\s+`|\bSET\s+(?:\w+\s+|@@)?default_storage_engine\b"
+    r"|\b(?:CREATE|ALTER)\s+TABLE\b[^;]*?"
+    r"(?:(?<![,(\s])\s+AUTO_INCREMENT\b|\bENGINE\s*=\s*\w++(?![^;(]*\)))",
+    re.IGNORECASE | re.MULTILINE,
+)
+# goose, sql-migrate, dbmate, node-pg-migrate, tern and MyBatis keep the inverse in the same file.
+_DOWN_SECTION = re.compile(
+    r"^--(?:\s*(?:(?:\+goose |\+migrate |migrate:)down|down migration|//\s*@undo)\b"
+    r"|-- create above / drop below ----)"
+    r".*?(?=^--\s*(?:(?:\+goose |\+migrate |migrate:)up|up migration)\b|\Z)",
+    re.IGNORECASE | re.MULTILINE | re.DOTALL,
+)
+# An underscore belongs to the description, as in `2_scale_down.sql`.
+_DOWN_FILE = re.compile(r"U\d[\d._]*__.*|\d+\.undo\..*|(?:.*\.)?(?:down|rollback|undo)\.\w+")
+_DOWN_SUFFIX = re.compile(r"(.*)_(?:down|rollback|undo)\.sql")
+_VERSIONED_FILE = re.compile(r"[VB]?\d|R__")
+_DESCRIPTIVE_SUFFIXES = (".conf", ".json", ".md", ".pyc", ".txt")
 _FLYWAY_FILE = re.compile(r"([VB])(\d+(?:[._]\d+)*)__")
 _COMMON_TOKENS = r"""
     | (?P<word> (?:\w|\$\{[\w:.]+\})(?:[\w$](?!\{)|\w|\$\{[\w:.]+\})* )
@@ -78,9 +89,48 @@ class Script(NamedTuple):
     text: str
 
 
-def read_scripts(paths: Sequence[Path]) -> list[Script]:
+class ScriptFiles(NamedTuple):
+    """`programs` are the migrations in another language than SQL."""
+
+    scripts: list[Path]
+    undo_files: list[Path]
+    programs: list[Path]
+
+
+def list_script_files(paths: Sequence[Path]) -> ScriptFiles:
     """Return the files in the order of `paths`, and those of a directory in their own order."""
-    files = [file for path in paths for file in (_list_scripts(path) if path.is_dir() else [path])]
+    result = ScriptFiles([], [], [])
+    for path in paths:
+        if not path.is_dir():
+            result.scripts.append(path)
+            continue
+        files = {
+            file
+            for file in path.rglob("*")
+            if file.is_file() and not any(p.startswith(".") for p in file.relative_to(path).parts)
+        }
+        undo_files = {file for file in files if _is_undo_file(file, files)}
+        result.undo_files.extend(sorted(undo_files))
+        scripts = [file for file in files - undo_files if file.suffix.lower() == ".sql"]
+        result.scripts.extend(_sort_scripts(path, scripts))
+        result.programs.extend(
+            file
+            for file in sorted(files.difference(undo_files, scripts))
+            if _VERSIONED_FILE.match(file.name) and file.suffix not in _DESCRIPTIVE_SUFFIXES
+        )
+    return result
+
+
+def _is_undo_file(path: Path, files: set[Path]) -> bool:
+    """`NAME_down.sql` is one only beside its forward migration."""
+    if _FLYWAY_FILE.match(path.name):
+        return False
+    if match := _DOWN_SUFFIX.fullmatch(path.name):
+        return any(path.with_name(match[1] + end) in files for end in (".sql", "_up.sql"))
+    return _DOWN_FILE.fullmatch(path.name) is not None
+
+
+def read_scripts(files: Sequence[Path]) -> list[Script]:
     scripts = []
     for file in files:
         content = read_bytes(file)
@@ -92,7 +142,10 @@ def read_scripts(paths: Sequence[Path]) -> list[Script]:
 
 
 def is_mysql_script(script: Script) -> bool:
-    return _MYSQL_MARKER.search(script.text) is not None
+    return bool(
+        _MYSQL_HEADER.search(script.text)
+        or _MYSQL_MARKER.search(_COMMENT_OR_DATA.sub("''", script.text))
+    )
 
 
 def iter_statements(script: Script, is_mysql: bool) -> Iterator[list[Token]]:
@@ -157,14 +210,7 @@ def _skip_nested_comment(text: str, position: int) -> int:
     return 0
 
 
-def _list_scripts(directory: Path) -> list[Path]:
-    files = [
-        path
-        for path in directory.rglob("*")
-        if path.suffix.lower() == ".sql"
-        and not _DOWN_FILE.fullmatch(path.name)
-        and not any(part.startswith(".") for part in path.relative_to(directory).parts)
-    ]
+def _sort_scripts(directory: Path, files: list[Path]) -> list[Path]:
     if not files:
         raise InputError(f"{format_path(directory)} contains no .sql file")
     versions = {

@@ -8,6 +8,7 @@ import re
 from collections.abc import Sequence
 from pathlib import Path
 
+from retrycheck.conformance.documents import format_path
 from retrycheck.conformance.findings import Finding
 from retrycheck.conformance.sql.catalog import Catalog, Constraint, SqlTable
 from retrycheck.conformance.sql.cursor import Cursor, StatementError
@@ -16,8 +17,10 @@ from retrycheck.conformance.sql.scripts import (
     Token,
     is_mysql_script,
     iter_statements,
+    list_script_files,
     read_scripts,
 )
+from retrycheck.schema.locations import Location
 
 _NEUTRAL_STATEMENTS = (
     *("INSERT", "UPDATE", "DELETE", "REPLACE", "MERGE", "WITH", "COPY", "TRUNCATE", "SET", "RESET"),
@@ -44,12 +47,20 @@ _SCHEMA_CHANGE = re.compile(
 )
 _INDEX_COPY_OPTIONS = ("INCLUDING ALL", "INCLUDING INDEXES", "EXCLUDING ALL", "EXCLUDING INDEXES")
 _MAX_SUBJECT_TOKENS = 8
+_WORD = re.compile(r"\w+")
+_DUMP_HINT = "Compare with a dump of the migrated database, or `accept` this in the bindings."
 
 
 def read_catalog(paths: Sequence[Path], dialect: str | None) -> Catalog:
     """A `dialect` of `None` is MySQL if any script has syntax that only MySQL has."""
-    scripts = read_scripts(paths)
+    files = list_script_files(paths)
+    scripts = read_scripts(files.scripts)
     catalog = Catalog(dialect == "mysql" if dialect else any(map(is_mysql_script, scripts)))
+    catalog.findings += map(_create_program_finding, files.programs)
+    if files.undo_files:
+        names = ", ".join(map(format_path, files.undo_files))
+        message = f"These undo migrations were skipped: {names}."
+        catalog.findings.append(Finding("note", "skipped-files", "schema", message))
     for script in scripts:
         replay = _Replay(catalog)
         for tokens in iter_statements(script, catalog.is_mysql):
@@ -71,8 +82,23 @@ def _create_finding(tokens: list[Token], error: StatementError) -> Finding:
         f"{Path(tokens[0].file).name}: {' '.join(words).replace(' . ', '.')}",
         f"The statement may change the schema, and was not applied: {error}.",
         source_location=tokens[0].get_location(),
-        hint="Compare with a dump of the migrated database, or `accept` this in the bindings.",
+        hint=_DUMP_HINT,
     )
+
+
+def _create_program_finding(path: Path) -> Finding:
+    return Finding(
+        "unverified",
+        "statement-not-understood",
+        path.name,
+        "The migration may change the schema, and was not applied: it is not SQL.",
+        source_location=Location(format_path(path), 1, 1),
+        hint=_DUMP_HINT,
+    )
+
+
+def _collect_words(cursor: Cursor) -> frozenset[str]:
+    return frozenset(word for token in cursor.tokens for word in _WORD.findall(token.text.lower()))
 
 
 class _NoEffectError(Exception):
@@ -84,15 +110,21 @@ class _Replay:
 
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
-        self._schema = ""
+        self._schema = self._session_schema = ""
 
     def apply_statement(self, cursor: Cursor) -> None:
         first = cursor.get_token()
         if first.kind == "command":
             if not _NEUTRAL_COMMAND.match(first.text):
                 raise StatementError("commands of psql are not executed")
-        elif cursor.take_phrase("USE", "SET SEARCH_PATH TO", "SET SEARCH_PATH ="):
-            self._schema = cursor.get_token().text.lower().partition(",")[0]
+        elif cursor.take_phrase("USE"):
+            self._schema = self._session_schema = cursor.take_name()
+        elif cursor.take_phrase("SET"):
+            self._set_variable(cursor)
+        elif cursor.take_phrase("RESET SEARCH_PATH", "RESET ALL"):
+            self._schema = self._session_schema = ""
+        elif cursor.take_phrase("COMMIT", "END"):
+            self._schema = self._session_schema
         elif cursor.take_phrase("RENAME TABLE"):
             for item in cursor.iter_items():
                 table = self._take_table(item)
@@ -104,12 +136,24 @@ class _Replay:
             if any(_SCHEMA_CHANGE.search(token.text) for token in cursor.tokens):
                 raise StatementError("procedural code is not executed")
         elif cursor.take_phrase("SELECT"):
+            if (strings := cursor.list_strings())[:1] == ("search_path",) and any(strings[1:]):
+                self._schema = self._session_schema = strings[1].lower().partition(",")[0]
             for token, successor in zip(cursor.tokens, cursor.tokens[1:], strict=False):
                 is_call = token.kind in ("word", "name") and successor.keyword == "("
                 if token.keyword == "INTO" or (is_call and token.keyword not in _NEUTRAL_FUNCTIONS):
                     raise StatementError(f"the effect of `{token.text}` is unknown")
         else:
             cursor.expect_phrase(*_NEUTRAL_STATEMENTS)
+
+    def _set_variable(self, cursor: Cursor) -> None:
+        is_local = cursor.take_phrase("LOCAL", "SESSION") == "LOCAL"
+        if cursor.take_phrase("SEARCH_PATH TO", "SEARCH_PATH =", "SCHEMA"):
+            name = cursor.get_token().text.lower().partition(",")[0]
+            self._schema = "" if name in ("default", "$user") else name
+            self._session_schema = self._session_schema if is_local else self._schema
+        words = _collect_words(cursor)
+        if words & {"default_storage_engine", "storage_engine"} and "innodb" not in words:
+            raise StatementError("later tables may get an engine without transactions")
 
     def _apply_definition(self, verb: str, cursor: Cursor) -> None:
         modifiers = set()
@@ -131,6 +175,16 @@ class _Replay:
                 for item in cursor.iter_items():
                     if table := self._find_table(item.take_qualified_name()):
                         del self._catalog.tables[table.schema, table.name]
+            case "CREATE", "FUNCTION" | "PROCEDURE":
+                self._catalog.routines[cursor.take_qualified_name()[-1]] = _collect_words(cursor)
+            case _, "EVENT" if self._catalog.is_mysql:
+                self._change_event(verb, cursor)
+            case "CREATE", "COLLATION":
+                name, words = cursor.take_qualified_name()[-1], _collect_words(cursor)
+                is_exact = "deterministic" not in words or "true" in words
+                if cursor.take_phrase("FROM"):
+                    is_exact = self._catalog.collations.get(cursor.take_qualified_name()[-1], True)
+                self._catalog.collations[name] = is_exact
             case "CREATE", "VIEW":
                 self._catalog.view_names.add(cursor.take_qualified_name()[-1])
             case "CREATE", "INDEX":
@@ -145,6 +199,8 @@ class _Replay:
                 name = cursor.take_qualified_name()[-1]
                 cursor.take_phrase("AS")
                 domain = self._catalog.domains[name] = read_column_type(self._catalog, cursor)
+                if (rest := Cursor(cursor.tokens)).seek_phrase("COLLATE"):
+                    domain.collation = rest.take_qualified_name()[-1]
                 domain.is_nullable = not cursor.seek_phrase("NOT NULL")
             case "ALTER", "DOMAIN" | "SCHEMA":
                 cursor.take_qualified_name()
@@ -190,8 +246,11 @@ class _Replay:
             raise StatementError(f"an earlier statement creates the table {name}")
         table = SqlTable(schema, name, location, durability_defect=UNLOGGED_DEFECT * is_unlogged)
         editor = TableEditor(self._catalog, table)
-        if cursor.take_phrase("PARTITION OF", "LIKE"):
-            self._copy_table(self._take_table(cursor), table, has_indexes=True)
+        if phrase := cursor.take_phrase("PARTITION OF", "LIKE"):
+            self._copy_table(source := self._take_table(cursor), table, has_indexes=True)
+            table.parent = source if phrase == "PARTITION OF" else None
+            for index in table.constraints:
+                index.is_inherited = table.parent is not None
         else:
             elements = list(cursor.take_group().iter_items())
             # A constraint may precede its columns.
@@ -207,22 +266,24 @@ class _Replay:
                 else:
                     editor.add_element(element)
         self._catalog.tables[schema, name] = table
-        while phrase := cursor.seek_phrase("ENGINE", "INHERITS", "SELECT"):
-            if phrase != "ENGINE":
-                raise StatementError(f"the columns that {phrase} adds are unknown")
-            editor.set_engine(cursor)
+        if not self._catalog.is_mysql:
+            editor.merge_equal_indexes()
+        editor.apply_options(cursor, is_new=True)
 
     def _copy_table(self, source: SqlTable, table: SqlTable, has_indexes: bool) -> None:
         table.columns |= copy.deepcopy(source.columns)
+        if self._catalog.is_mysql:
+            table.durability_defect, table.collation = source.durability_defect, source.collation
         for index in copy.deepcopy(source.list_unique_indexes()) if has_indexes else ():
             index.name = index.name if self._catalog.is_mysql else ""
-            suffix = "pkey" if index.kind == "primary" else "key"
-            table.add_constraint(index, suffix, self._catalog.is_mysql)
+            self._catalog.add_constraint(table, index, index.suffix)
 
     def _alter_table(self, cursor: Cursor, is_optional: bool) -> None:
         # pg_dump also changes the owner of a sequence or a view with ALTER TABLE.
-        if Cursor(cursor.tokens).seek_phrase("OWNER TO", ",") == "OWNER TO":
+        rest = Cursor(cursor.tokens)
+        if rest.seek_phrase("OWNER TO", ",") == "OWNER TO" and not rest.seek_phrase(","):
             return
+        is_parent_only = bool(cursor.find_phrase("ONLY"))
         try:
             table = self._take_table(cursor)
         except StatementError:
@@ -237,26 +298,37 @@ class _Replay:
                 self._move_table(table, action.take_qualified_name())
             elif action.take_phrase("SET SCHEMA"):
                 self._move_table(table, [action.take_name(), table.name])
+            elif phrase := action.take_phrase("ATTACH PARTITION", "DETACH PARTITION"):
+                self._take_table(action).parent = table if phrase.startswith("ATTACH") else None
             else:
-                TableEditor(self._catalog, table).apply_action(action)
+                TableEditor(self._catalog, table, is_parent_only).apply_action(action)
 
     def _create_index(self, cursor: Cursor, is_optional: bool, is_unique: bool) -> None:
         location = cursor.tokens[0].get_location()
         name = "" if cursor.find_phrase("ON") else cursor.take_qualified_name()[-1]
         cursor.seek_phrase("ON")
+        is_parent_only = bool(cursor.find_phrase("ONLY"))
         table = self._take_table(cursor)
         if cursor.take_phrase("USING"):
             cursor.skip_item()
         if not (is_optional and self._catalog.has_index_name(table, name)):
             index = Constraint("unique" if is_unique else "other", name, [], location)
-            TableEditor(self._catalog, table).add_index(index, cursor, "idx")
+            TableEditor(self._catalog, table, is_parent_only).add_index(index, cursor, "idx")
 
     def _create_trigger(self, cursor: Cursor, preposition: str) -> None:
         location, name = cursor.get_location(), cursor.take_qualified_name()[-1]
         cursor.seek_phrase(preposition)
         table = self._take_table(cursor)
         TableEditor(self._catalog, table).drop_constraint(name, is_optional=True)
-        table.constraints.append(Constraint("trigger", name, [], location))
+        trigger = Constraint("trigger", name, [], location, words=_collect_words(cursor))
+        table.constraints.append(trigger)
+
+    def _change_event(self, verb: str, cursor: Cursor) -> None:
+        location, name = cursor.get_location(), cursor.take_qualified_name()[-1]
+        earlier = self._catalog.events.pop(name, None)
+        if verb != "DROP":
+            words = _collect_words(cursor) | (earlier.words if earlier else frozenset())
+            self._catalog.events[name] = Constraint("trigger", name, [], location, words=words)
 
     def _change_named_objects(self, verb: str, cursor: Cursor, is_optional: bool) -> None:
         for item in cursor.iter_items() if verb == "DROP" else [cursor]:

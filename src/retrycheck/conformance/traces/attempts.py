@@ -6,15 +6,11 @@ import functools
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
-
-import msgspec
 
 from retrycheck.conformance.bindings import Bindings, Globs, matches_any
 from retrycheck.conformance.traces.events import (
     CONSUMER,
     SERVER,
-    TABLE_KINDS,
     Attributes,
     Event,
     EventReader,
@@ -25,7 +21,8 @@ from retrycheck.conformance.traces.events import (
 )
 from retrycheck.conformance.traces.otlp import Batch, Span, convert_attributes, iter_batches
 from retrycheck.conformance.traces.queries import Statement
-from retrycheck.schema.locations import Location
+from retrycheck.conformance.traces.records import Attempt, Entry, SpanRecord
+from retrycheck.conformance.traces.sequencing import build_attempt
 
 _KIND_NAMES = ("UNSPECIFIED", "INTERNAL", "SERVER", "CLIENT", "PRODUCER", "CONSUMER")
 _KINDS: dict[int | str, int] = {
@@ -36,51 +33,6 @@ _KINDS: dict[int | str, int] = {
 _ERROR_CODES = (2, "2", "STATUS_CODE_ERROR")
 _RETRYABLE_STATUS_CODES = ("408", "409", "429")
 _INPUT_PREFIX = "retrycheck.input."
-_STATEMENT_KINDS = (*TABLE_KINDS, "lock", "transaction_lock")
-_WRITE_KINDS = ("insert", "update", "delete")
-
-
-class Entry(NamedTuple):
-    """What the span of an attempt says. `fields` has the recorded values of the input.
-
-    `ending` is a `return` or a `fail`. `input_id` is shared by the attempts of one input.
-    With `is_refused`, the response is a 4xx, which a framework can give without the handler.
-    """
-
-    name: str
-    operation: str
-    topic: str
-    ending: Event
-    is_refused: bool
-    is_receive: bool
-    input_id: str
-    fields: dict[str, str]
-
-
-class SpanRecord(msgspec.Struct, gc=False):
-    """`keys` has the key of a call, a publish or a lock under "", and parameters by column."""
-
-    trace_id: str
-    span_id: str
-    parent_id: str
-    start: int
-    end: int
-    scope_name: str
-    location: Location
-    events: tuple[Event, ...]
-    is_ignored: bool = False
-    connection: str = ""
-    keys: dict[str, str] | None = None
-    entry: Entry | None = None
-
-
-class Attempt(NamedTuple):
-    """`spans[i]` is the span of `events[i]`. `entry` is `None` for spans that are in no attempt."""
-
-    entry: Entry | None
-    root: SpanRecord
-    events: tuple[Event, ...]
-    spans: list[SpanRecord]
 
 
 class SpanStore:
@@ -133,7 +85,7 @@ class SpanStore:
                 members.sort(key=lambda span: (span.start, span.end))
                 # A span that only polls the broker, or only holds attempts, is not one itself.
                 if members or (root.entry and not root.entry.is_receive and not nested):
-                    yield _Sequencer().build_attempt(root, _remove_duplicates(members))
+                    yield build_attempt(root, _remove_duplicates(members))
 
     def _create_record(self, span: Span, batch: Batch) -> SpanRecord:
         record = SpanRecord(
@@ -207,6 +159,10 @@ def _read_keys(statement: Statement, attributes: Attributes) -> dict[str, str]:
         for clause, column, name in statement.parameters
         if clause != "set" and name in attributes
     }
+    if statement.kind == "insert":
+        keys |= {
+            name: item.text for name, item in statement.values.items() if item.kind == "literal"
+        }
     if not statement.target and (key := get_key(attributes)):
         keys[""] = key
     return keys
@@ -231,6 +187,7 @@ def _collect_members(
         if span.events:
             is_query = bool(span.events[0].statement.kind)
             if not is_hidden or (is_query and "lock" not in span.events[0].kind):
+                span.is_nested = is_hidden
                 members.append(span)
             is_hidden |= not is_query
         if span.span_id in children:
@@ -263,82 +220,3 @@ def _remove_duplicates(spans: list[SpanRecord]) -> list[SpanRecord]:
                 kept.pop()
         kept.append(span)
     return kept
-
-
-class _Sequencer:
-    """Gives each statement the isolation level of the transaction that its connection has open."""
-
-    def __init__(self) -> None:
-        self._events: list[Event] = []
-        self._spans: list[SpanRecord] = []
-        self._begin_index: int | None = None
-        self._connection = self._next_level = self._session_level = ""
-        self._transaction_lock_count = 0
-
-    def build_attempt(self, root: SpanRecord, spans: list[SpanRecord]) -> Attempt:
-        for span in spans:
-            events = span.events
-            # One query is atomic.
-            if len(events) > 1 and self._begin_index is None and _is_compound_write(events):
-                events = (Event("begin", isolation="read_committed"), *events, Event("commit"))
-            for event in events:
-                self._add_event(event, span)
-        if root.entry is not None:
-            self._append_event(root.entry.ending, root)
-        return Attempt(root.entry, root, tuple(self._events), self._spans)
-
-    def _add_event(self, event: Event, span: SpanRecord) -> None:
-        kind, index = event.kind, self._begin_index
-        is_inside = index is not None and (
-            span.connection == self._connection or not (span.connection and self._connection)
-        )
-        if is_inside and index is not None and event.statement.kind in _STATEMENT_KINDS:
-            event = _set_isolation(event, self._events[index].isolation)
-        if kind == "begin" and index is not None:
-            self._append_event(Event("unknown", mode="a transaction during another"), span)
-        elif kind == "begin":
-            level = event.mode or self._next_level or self._session_level or event.isolation
-            self._begin_index, self._connection = len(self._events), span.connection
-            self._next_level = ""
-            self._append_event(Event("begin", isolation=level), span)
-        elif kind == "session_isolation":
-            self._session_level = event.mode
-        elif kind == "isolation":
-            if index is None:
-                self._next_level = event.mode
-            elif event.mode:
-                self._events[index] = Event("begin", isolation=event.mode)
-        elif kind in ("commit", "rollback"):
-            if is_inside:
-                self._end_transaction(event, span)
-        elif kind == "transaction_lock":
-            self._append_event(event._replace(kind="lock"), span)
-            self._transaction_lock_count += 1
-            if not is_inside:
-                self._release_locks(span)
-        else:
-            self._append_event(event, span)
-
-    def _end_transaction(self, event: Event, span: SpanRecord) -> None:
-        self._append_event(Event(event.kind, is_error=event.is_error), span)
-        self._begin_index = None
-        self._release_locks(span)
-
-    def _release_locks(self, span: SpanRecord) -> None:
-        for _ in range(self._transaction_lock_count):
-            self._append_event(Event("unlock", mode="at the end of the transaction"), span)
-        self._transaction_lock_count = 0
-
-    def _append_event(self, event: Event, span: SpanRecord) -> None:
-        self._events.append(event)
-        self._spans.append(span)
-
-
-def _is_compound_write(events: tuple[Event, ...]) -> bool:
-    kinds = [event.kind for event in events]
-    return any(kind in _WRITE_KINDS for kind in kinds) and not {"begin", "commit"} & set(kinds)
-
-
-@functools.lru_cache(4096)
-def _set_isolation(event: Event, isolation: str) -> Event:
-    return event._replace(isolation=isolation)

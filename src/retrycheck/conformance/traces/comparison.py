@@ -13,7 +13,7 @@ from retrycheck.conformance.declarations import DeclaredModel, Operation, Servic
 from retrycheck.conformance.documents import get_flag, get_member
 from retrycheck.conformance.findings import Comparison, Finding, format_count
 from retrycheck.conformance.procedures import iter_step_nodes
-from retrycheck.conformance.traces.attempts import Attempt, Entry, SpanStore
+from retrycheck.conformance.traces.attempts import SpanStore
 from retrycheck.conformance.traces.conditions import Facts
 from retrycheck.conformance.traces.events import (
     TABLE_KINDS,
@@ -26,6 +26,7 @@ from retrycheck.conformance.traces.expectations import Gap, ServiceContext
 from retrycheck.conformance.traces.graph import Goal, Graph, UnsupportedStepError, Vertex
 from retrycheck.conformance.traces.keys import KeyChecker
 from retrycheck.conformance.traces.matching import Match, Matcher, Mismatch, StateLimitError
+from retrycheck.conformance.traces.records import Attempt, Entry
 from retrycheck.conformance.traces.relays import find_unconfirmed_row, is_relay
 
 _MAX_LISTED_EVENTS = 12
@@ -177,6 +178,7 @@ class _ServiceComparison:
             if event.kind == "unknown":
                 message = "The statement was not understood, so its attempt was not compared."
                 hint = "If it is a function without effects, `ignore` it in the bindings."
+                hint = hint if event.statement.kind else "Change the code, or `accept` this."
                 code = "statement-not-understood"
                 finding = Finding(
                     "unverified", code, f"{subject}: {event.mode}", message, hint=hint

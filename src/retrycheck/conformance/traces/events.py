@@ -189,7 +189,7 @@ class EventReader:
                 if (value := attributes.get(name, "")) in self.literals
             )
             default_level = "mysql_repeatable_read" if is_mysql else "read_committed"
-            isolation = default_level if kind == "begin" else ""
+            isolation = default_level if kind in ("begin", "isolation") else ""
             events.append(
                 Event(
                     kind, target, statement.mode, outcome, is_error, isolation, statement, literals

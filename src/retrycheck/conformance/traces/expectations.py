@@ -41,12 +41,17 @@ class Gap(NamedTuple):
 
 
 class Expectation:
-    """The events that `step` can cause. `kind` is the key of `step` that names its target."""
+    """The events that `step` can cause. `kind` is the key of `step` that names its target.
+
+    The kind `table` stands for the `poll` of an operation, and expects the read that selects rows.
+    """
 
     def __init__(self, kind: str, step: Node, context: ServiceContext, parser: Expressions) -> None:
-        self.kind = kind
-        self.step = step
         self.target = get_text(step, kind)
+        self._is_poll = kind == "table"
+        self.kind = kind = "read" if self._is_poll else kind
+        self.step = step
+        self._schema = ""
         self.binding_name = get_text(step, "as")
         self.key_columns: tuple[str, ...] = ()
         self._context = context
@@ -56,13 +61,14 @@ class Expectation:
         if kind in TABLE_KINDS:
             self._table = context.service.tables[self.target]
             self._table_binding = context.binding.get_table(self.target)
-            self._event_target = self._table_binding.name.rpartition(".")[2]
+            self._schema, _, self._event_target = self._table_binding.name.rpartition(".")
             key = self._table.unique_indexes.get(get_text(step, "index"), self._table.key).columns
             length = len(list_texts(step, "prefix")) if self._has_option("prefix") else len(key)
             self.key_columns = tuple(map(self._table_binding.get_column_name, key[:length]))
         elif outbox := get_text(step, "outbox"):
             self._event_kind = "insert"
-            self._event_target = context.get_outbox(outbox).table.lower().rpartition(".")[2]
+            name = context.get_outbox(outbox).table.lower()
+            self._schema, _, self._event_target = name.rpartition(".")
 
     def format_step(self) -> str:
         return f"{self.kind} {self.target}"
@@ -94,6 +100,11 @@ class Expectation:
             return "It publishes directly, and the model through an outbox."
         if event.kind != self._event_kind or event.target not in ("", self._event_target):
             return None
+        if self._schema and event.statement.schema not in ("", self._schema):
+            return f"Its schema is {event.statement.schema}, and {self._schema} in the bindings."
+        if self._is_poll:
+            is_by_key = set(self.key_columns) <= event.statement.equalities.keys()
+            return "" if is_by_key else " ".join(self._iter_condition_differences(event))
         if self.kind in TABLE_KINDS:
             return " ".join(self._iter_statement_differences(event))
         if self.kind == "publish":
@@ -170,7 +181,7 @@ class Expectation:
         if missing := expected - neutral - actual:
             yield f"Its condition does not test {format_names(sorted(missing))}."
         # `expired()` stands for a test of a column that the model omits, such as a deadline.
-        if self.kind == "read" or "expired(" in ast.unparse(condition):
+        if (self.kind == "read" and not self._is_poll) or "expired(" in ast.unparse(condition):
             actual &= self._list_modelled_columns()
         ignored = self._table_binding.ignored_columns
         if further := [

@@ -68,8 +68,8 @@ class Graph:
         self.operation = operation
         self.parser = Expressions(collect_binding_names(operation.steps))
         self.vertices: list[Vertex] = []
-        table = get_text(operation.node, "poll", "table")
-        self.polled_table = table and service.binding.get_table(table).name.rpartition(".")[2]
+        poll = get_mapping(operation.node).get("poll")
+        self.poll = poll and Expectation("table", poll, service, self.parser)
         self._service = service
         location = operation.node.get_key_location()
         self.failure = self._add_vertex(Vertex("fail", location))

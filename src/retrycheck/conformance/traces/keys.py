@@ -9,10 +9,13 @@ from retrycheck.conformance.declarations import DeclaredModel, Service
 from retrycheck.conformance.documents import get_mapping, get_text, list_texts
 from retrycheck.conformance.findings import Finding, format_names
 from retrycheck.conformance.procedures import iter_step_nodes
-from retrycheck.conformance.traces.attempts import Attempt, SpanRecord
 from retrycheck.conformance.traces.conditions import format_term
+from retrycheck.conformance.traces.events import Event
+from retrycheck.conformance.traces.expectations import Expectation
 from retrycheck.conformance.traces.graph import Graph, Vertex
 from retrycheck.conformance.traces.matching import Match
+from retrycheck.conformance.traces.queries import Operand
+from retrycheck.conformance.traces.records import Attempt, SpanRecord
 
 _Key = tuple[str, ...]
 
@@ -65,6 +68,9 @@ class KeyChecker:
         for index, vertex in keyed_events:
             span, source = attempt.spans[index], self._sources[vertex]
             assert vertex.expectation is not None
+            if column := _find_generated_column(attempt.events[index], vertex.expectation):
+                message = f"The database generates {column}, which the model takes from the input."
+                self._report_mismatch(vertex, message, span)
             key = _select_values(span.keys or {}, vertex.expectation.key_columns or ("",))
             if not key:
                 continue
@@ -105,6 +111,10 @@ class KeyChecker:
             "fields": f"Two inputs with equal {fields} used different keys.",
             "key": f"Two inputs with different {fields} used the same key.",
         }[relation]
+        self._report_mismatch(vertex, message, first, span)
+
+    def _report_mismatch(self, vertex: Vertex, message: str, *spans: SpanRecord) -> None:
+        assert vertex.expectation is not None
         self._compared.add(vertex)
         self._findings[vertex] = Finding(
             "mismatch",
@@ -112,9 +122,9 @@ class KeyChecker:
             f"{self._operation.name}: {vertex.expectation.format_step()}",
             message,
             vertex.location,
-            span.location,
+            spans[-1].location,
             "Derive the key from the same fields in the code and in the model.",
-            tuple(f"trace {item.trace_id}, span {item.span_id}" for item in (first, span)),
+            tuple(f"trace {item.trace_id}, span {item.span_id}" for item in spans),
         )
 
     def _find_source(self, vertex: Vertex) -> _KeySource | None:
@@ -158,6 +168,15 @@ class KeyChecker:
                 if get_text(step, "delete") in tables or (table in tables and column in assigned):
                     return False
         return True
+
+
+def _find_generated_column(event: Event, step: Expectation) -> str | None:
+    """A key column that an insert omits gets its default."""
+    values = event.statement.values
+    if step.kind == "lock" and values.get("") == Operand("generated"):
+        return "the key"
+    columns = step.key_columns if step.kind == "insert" and values else ()
+    return next((c for c in columns if c not in values or values[c].kind == "generated"), None)
 
 
 def _select_values(values: dict[str, str], names: tuple[str, ...]) -> _Key:

@@ -205,9 +205,11 @@ class Matcher:
 
     def _is_tolerated_read(self, event: Event) -> bool:
         """An ORM reads freely, and a poller may lock the rows that it selects."""
-        return event.is_plain_read or (
-            event.kind == "read" and event.target == self._graph.polled_table
-        )
+        difference = self._find_poll_difference(event)
+        return event.is_plain_read if difference is None else not difference
+
+    def _find_poll_difference(self, event: Event) -> str | None:
+        return self._graph.poll.find_difference(event) if self._graph.poll else None
 
     def _end_transaction(self, state: _State, event: Event) -> Iterator[_State]:
         vertex, phase, facts, _ = state
@@ -264,6 +266,8 @@ class Matcher:
 
     def _explain_mismatch(self, events: tuple[Event, ...], layers: list[_Layer]) -> Mismatch:
         index = len(layers) - 1
+        if difference := self._find_poll_difference(events[index]):
+            return Mismatch(index, self._graph.start, f"It is not the `poll`. {difference}")
         states = [state for state in layers[index] if state.vertex.kind in _CONSUMING_KINDS]
         if not states:
             return Mismatch(index, self._graph.start, "The model ends its transaction otherwise.")

@@ -5,7 +5,7 @@ import itertools
 import logging
 import re
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
 import sqlglot
@@ -62,13 +62,24 @@ _NEUTRAL_FUNCTION = re.compile(
     r"pg_(?!.*advisory|notify).*|current_.*|(?:next|curr|last)val|last_insert_id|set_config|now"
     r"|hashtext\w*|version|database|clock_timestamp|txid_current|to_regtype"
 )
+# These compute a value from their arguments. sqlglot knows most other such functions.
+_PURE_FUNCTION = re.compile(
+    r"jsonb?_\w+|(?:to|array|make|regexp|string|row)_\w+|age|format|timezone|num_nonnulls"
+)
+_GENERATING_FUNCTION = re.compile(
+    r"\w*(?:uuid|rand|nextval|backend_pid|connection_id|txid)\w*|now|\w*timestamp|sysdate"
+)
+_SYSTEM_TABLE = re.compile(
+    r"pg_(?:am|attr\w+|class|collation|constraint|database|description|enum|extension|index\w*"
+    r"|inherits|locks|namespace|proc|range|roles|sequences?|settings|stat\w*|tables|type|views)"
+)
 _SYSTEM_SCHEMAS = ("pg_catalog", "information_schema", "performance_schema")
 
 logging.getLogger("sqlglot").setLevel(logging.CRITICAL)
 
 
 class Operand(NamedTuple):
-    """`kind` is `literal`, `parameter`, `relative` (to the column's value) or empty."""
+    """`kind` is `literal`, `parameter`, `relative` (to the column), `generated` or empty."""
 
     kind: str = ""
     text: str = ""
@@ -92,6 +103,7 @@ class Statement:
     assignments: dict[str, Operand] = field(default_factory=dict)
     conflict_columns: frozenset[str] = frozenset()
     is_aggregate: bool = False
+    schema: str = ""
 
     @functools.cached_property
     def parameters(self) -> tuple[tuple[str, str, str], ...]:
@@ -169,15 +181,20 @@ def _iter_statements(tree: Any, derived_names: set[str]) -> Iterator[Statement]:
             if name in _LOCK_FUNCTIONS:
                 kind, mode = _LOCK_FUNCTIONS[name]
                 keys = list(map(_read_operand, node.find_all(exp.Placeholder)))
+                keys = [Operand("generated")] if _is_generated(node) else keys
                 yield Statement(kind, mode=mode, values={"": keys[0]} if len(keys) == 1 else {})
-            elif type(tree) is exp.Select and not tables and not _NEUTRAL_FUNCTION.fullmatch(name):
+            elif type(tree) is exp.Select and not (
+                _NEUTRAL_FUNCTION.fullmatch(name) or (tables and _PURE_FUNCTION.fullmatch(name))
+            ):
                 yield Statement("unknown", name, f"SELECT {name}(...)")
     target = tree.this and tree.this.find(exp.Table) if isinstance(tree, queries[1:]) else None
     if isinstance(tree, queries[1:]) and not target:
         raise _UnsupportedError
     for table in tables:
-        if table.db.lower() not in _SYSTEM_SCHEMAS and not table.name.lower().startswith("pg_"):
-            yield _read_write(tree, table) if table is target else _read_select(tree, table)
+        schema = table.db.lower()
+        if schema not in _SYSTEM_SCHEMAS and (schema or not _SYSTEM_TABLE.fullmatch(table.name)):
+            statement = _read_write(tree, table) if table is target else _read_select(tree, table)
+            yield replace(statement, schema=schema)
 
 
 def _read_select(tree: Any, table: exp.Table) -> Statement:
@@ -288,4 +305,11 @@ def _read_operand(node: Any) -> Operand:
         )
     if isinstance(node, exp.Placeholder) and node.name.startswith(_PARAMETER_PREFIX):
         return Operand("parameter", node.name.removeprefix(_PARAMETER_PREFIX))
-    return Operand()
+    return Operand("generated") if node is not None and _is_generated(node) else Operand()
+
+
+def _is_generated(node: Any) -> bool:
+    """Return whether the database can give `node` another value in each attempt."""
+    names = (f.name if isinstance(f, exp.Anonymous) else f.key for f in node.find_all(exp.Func))
+    is_default = isinstance(node, exp.Var | exp.Column) and node.name.upper() == "DEFAULT"
+    return is_default or any(_GENERATING_FUNCTION.fullmatch(name.lower()) for name in names)

@@ -36,7 +36,7 @@ _LABEL_RULES = {
 }
 _LEVELS = {"disproven": "error", "accepted": "note", "declared": "note"}
 # In a SARIF message, brackets form links and braces form placeholders.
-_MESSAGE_ESCAPES = str.maketrans({"\\": "\\\\", "[": "\\[", "]": "\\]", "{": "{{", "}": "}}"})
+MESSAGE_ESCAPES = str.maketrans({"\\": "\\\\", "[": "\\[", "]": "\\]", "{": "{{", "}": "}}"})
 
 
 def render_report(view: ReportView) -> bytes:
@@ -157,4 +157,4 @@ def _create_location(settings: ViewSettings, location: Location) -> _Object:
 
 
 def _create_message(*lines: str) -> _Object:
-    return {"text": "\n".join(map(escape_controls, lines)).translate(_MESSAGE_ESCAPES)}
+    return {"text": "\n".join(map(escape_controls, lines)).translate(MESSAGE_ESCAPES)}

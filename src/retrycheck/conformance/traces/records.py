@@ -1,0 +1,55 @@
+"""What is kept of each span, and of each attempt."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from retrycheck.conformance.traces.events import Event
+from retrycheck.schema.locations import Location
+
+
+class Entry(NamedTuple):
+    """What the span of an attempt says. `fields` has the recorded values of the input.
+
+    `ending` is a `return` or a `fail`. `input_id` is shared by the attempts of one input.
+    With `is_refused`, the response is a 4xx, which a framework can give without the handler.
+    """
+
+    name: str
+    operation: str
+    topic: str
+    ending: Event
+    is_refused: bool
+    is_receive: bool
+    input_id: str
+    fields: dict[str, str]
+
+
+class SpanRecord(msgspec.Struct, gc=False, eq=False):
+    """`keys` has the key of a call, a publish or a lock under "", and parameters by column.
+
+    A span `is_nested` if it is below that of a call, a publish or a lock.
+    """
+
+    trace_id: str
+    span_id: str
+    parent_id: str
+    start: int
+    end: int
+    scope_name: str
+    location: Location
+    events: tuple[Event, ...]
+    is_ignored: bool = False
+    connection: str = ""
+    keys: dict[str, str] | None = None
+    entry: Entry | None = None
+    is_nested: bool = False
+
+
+class Attempt(NamedTuple):
+    """`spans[i]` is the span of `events[i]`. `entry` is `None` for spans that are in no attempt."""
+
+    entry: Entry | None
+    root: SpanRecord
+    events: tuple[Event, ...]
+    spans: list[SpanRecord]
