@@ -58,5 +58,7 @@ def test_proof_lists_the_conditions_of_the_preset_whose_facts_it_consumes(
 def test_proof_states_that_two_inputs_can_send_one_request():
     path = BUG_DIRECTORY / "dependencies" / "inputs_share_message" / "required_request_bug.yaml"
     name, text = "orders.place/recoverability", path.read_text().replace(", required: true", "")
+    assert get_obligations(run_model(load_text(text), select=(name,)))[name].verdict == "unknown"
+    text = text.replace("order_id: string", "order_id: {namespace: messages}")
     obligation = get_obligations(run_model(load_text(text), select=(name,)))[name]
     assert "merged-sends" in {assumption.code for assumption in obligation.assumptions}

@@ -156,7 +156,8 @@ def test_unknown_flow_fails_only_the_edits_that_reach_it():
 
 @pytest.mark.parametrize("format_name", FORMATS)
 def test_first_step_is_listed_and_passes(tmp_path, format_name):
-    base, report = (render_files(build_files(*edits)) for edits in ([], [PER_STEP]))
+    key = {f"{CALL}/key": "input.event_id"}
+    base, report = (render_files(build_files(key, *edits)) for edits in ([], [PER_STEP]))
     assert write_report(tmp_path / "report", report, base, ("--format", format_name)) == 0
     assert "declared" in (tmp_path / "report").read_text()
 

@@ -10,7 +10,7 @@ aliased-table: {model: constructs/cases/unique_index_two_keys_bug, obligation: p
 blind-compensation: {model: bugs/lost_work/effect_without_fence_row/hold_bug, obligation: orders.place/recoverability}
 blind-status: {model: bugs/races/overwritten_status_variants/status_from_field_bug, obligation: shop.record/race_freedom}
 call-cycle: {model: bugs/dependencies/endless_call_cycle/endless_call_cycle_bug, obligation: orders.update/recoverability}
-coarse-effect-key: {model: bugs/lost_work/coarse_key_like_claim/key_without_declared_name_bug, obligation: app.renew/recoverability}
+coarse-effect-key: {model: bugs/lost_work/model_breaks_assumption/step_with_coarse_key_bug, obligation: billing.charge/recoverability}
 crossed-copies: {model: bugs/races/copies_diverge/backfill_overwrites_event_bug, obligation: crm.backfill/race_freedom}
 crossed-decisions: {model: bugs/races/two_services_decide_on_copies/two_owners_decide_bug, obligation: shop.cancel/race_freedom}
 crossed-settings: {model: bugs/races/copies_diverge/enable_and_disable_calls_cross_bug, obligation: cards.set_frozen/race_freedom}
@@ -42,7 +42,7 @@ late-release: {model: bugs/races/reply_deletes_next_lock/unlock_by_reply_without
 late-reset: {model: bugs/races/balance_zeroed_after_snapshot/count_zeroed_by_callee_bug, obligation: digest.send/race_freedom}
 late-transition: {model: bugs/races/late_transition/charge_after_expiry_bug, obligation: shop.confirm/race_freedom}
 lock-cycle: {model: bugs/dependencies/locks_across_services/locks_across_services_bug, obligation: orders.cancel/recoverability}
-loop-send: {model: bugs/lost_work/loop_same_item_twice/loop_same_sku_twice_bug, obligation: stock.reserve/recoverability}
+loop-send: {model: bugs/dependencies/double_route_variants/each_line_failure_refunds_order_bug, obligation: orders.place/idempotency}
 message-cycle: {model: bugs/dependencies/message_cycle_behind_inbox/renamed_identifier_bug, obligation: app.sync/recoverability}
 missed-insert: {model: bugs/races/ignored_miss_write_skew/cancel_misses_new_shipment_bug, obligation: orders.create_shipment/race_freedom}
 outdated-question: {model: bugs/races/unjudged_read/outdated_argument_bug, obligation: compliance.screen/race_freedom}
@@ -55,7 +55,7 @@ read-back-field: {model: bugs/races/shared_row_read_back/scratch_row_read_back_b
 read-skew: {model: bugs/races/stale_projection_variants/skew_beside_ignored_check_bug, obligation: bank.report/race_freedom}
 recorded-miss: {model: bugs/dependencies/repeat_decides_result/resend_gets_duplicate_bug, obligation: orders.place/recoverability}
 recreated-counter: {model: bugs/lost_work/recreated_counter/job_before_conflict_bug, obligation: ledger.post/recoverability}
-recurring-payment: {model: bugs/lost_work/coarse_key_like_claim/renewal_through_callee_bug, obligation: app.renew/recoverability}
+recurring-payment: {model: bugs/lost_work/coarse_key_like_claim/renewal_with_message_identifier_bug, obligation: app.renew/recoverability}
 rejected-job: {model: bugs/lost_work/rejected_job_message/job_message_bug, obligation: cloud.create/recoverability}
 remote-mark: {model: bugs/lost_work/erased_value_variants/remote_claim_bug, obligation: shop.ship/recoverability}
 remote-read: {model: bugs/races/read_through_callee/read_through_callee_bug, obligation: dock.book/race_freedom}
@@ -70,6 +70,7 @@ returning-message: {model: bugs/lost_work/erased_value_variants/erased_by_subscr
 reversed-amount: {model: bugs/races/price_read_by_two_operations/price_of_external_bug, obligation: shop.refund/race_freedom}
 second-copy: {model: bugs/races/copies_diverge/dual_write_to_two_callees_bug, obligation: portal.change/race_freedom}
 send-before-commit: {model: bugs/dependencies/callee_awaits_callers_row/callee_awaits_callers_row_bug, obligation: shop.place/recoverability}
+sent-setting: {model: bugs/races/copies_diverge/setting_to_keyed_provider_bug, obligation: crm.sync/race_freedom}
 separated-draw: {model: bugs/races/number_read_back_variants/position_by_count_bug, obligation: waitlist.join/race_freedom}
 shared-amount: {model: bugs/dependencies/second_poster/second_poster_bug, obligation: billing.post/idempotency}
 shared-argument: {model: bugs/races/shared_row_read_back/poller_reads_latest_bug, obligation: app.request/race_freedom}
@@ -84,7 +85,7 @@ stored-value: {model: bugs/races/stored_value_variants/writeback_same_table_bug,
 unclaimed-call: {model: bugs/races/unclaimed_call/cancel_looks_up_booking_bug, obligation: dispatch.book/race_freedom}
 unjoined-sender: {model: bugs/races/serialization_through_adapter/other_field_name_bug, obligation: fleet.flash/serialization, rewrite: use_distinct_fields}
 unordered-job: {model: bugs/races/ordered_consumer_with_job/unordered_job_bug, obligation: app.apply/ordering}
-unordered-write: {model: bugs/races/flag_from_two_topics/stop_bug, obligation: dispatch.stop/race_freedom}
+unordered-write: {model: bugs/races/insert_missed_by_subscriber/session_after_password_change_bug, obligation: sessions.create/race_freedom}
 unraised-version: {model: bugs/races/copies_diverge/writer_does_not_raise_version_bug, obligation: catalog.set_price/race_freedom}
 unrecorded-work: {model: bugs/races/cancel_before_payment_row/payment_row_instead_of_status_bug, obligation: orders.place/race_freedom}
 unwritten-row: {model: bugs/lost_work/event_without_row/publish_before_conflict_bug, obligation: app.signup/recoverability}

@@ -114,7 +114,9 @@ def test_work_does_not_move_to_a_marked_call_of_another_target(other_step, expec
 )
 def test_subscriber_adds_no_work_behind_a_known_duplicate(base_steps, steps, expected_code):
     base = render_model(FRESH_PUBLISH, *([format_subscriber(base_steps)] if base_steps else []))
-    report = render_model(FRESH_PUBLISH, format_subscriber(steps))
+    # The key of the order contradicts `once_per: step`.
+    edits = [("step}\n  carrier", "order_id}\n  carrier")] * (steps == ORDER_CHARGE)
+    report = render_model(FRESH_PUBLISH, format_subscriber(steps), replacements=edits)
     assert get_exit_code(report, base) == expected_code
 
 
@@ -164,6 +166,7 @@ def test_only_a_used_field_has_a_successor(steps, expected_code):
 )
 def test_known_duplicate_with_one_identity_hides_no_key_on_its_values(steps, expected_code):
     booking, edits = EVENT_CHARGE.replace("psp", "carrier"), [("y: event_id", "y: order_id")]
+    edits.append(("event_id: string", "event_id: unique"))
     base, report = (
         render_model(FRESH_PUBLISH, format_subscriber(f"{booking}, {each}"), replacements=edits)
         for each in (ORDER_CHARGE, steps)

@@ -100,6 +100,15 @@ def add_test_of_row(case):
         ]
 
 
+def add_pause_switch(case):
+    """Let each attempt fail while a row says so, which starts false and which no step writes."""
+    for service, _, operation, _ in _iter_handlers(case):
+        columns, initial = {"is_paused": "bool"}, {"is_paused": False}
+        _add_table(service, "pauses", ["name"], columns=columns, initial=initial)
+        read = {"read": "pauses", "key": "'main'", "as": "main_pause"}
+        _prepend_steps(operation, read, {"if": "main_pause.is_paused", "then": {"fail": "paused"}})
+
+
 def add_test_of_call(case):
     """Let each attempt fail unless a `read_only` external permits it."""
     options = {"outcomes": ["ok", "denied"], "failed_outcomes": "denied"}
@@ -185,10 +194,10 @@ def add_retention(case):
 
 def scale_amounts(case):
     """Double each `int` field that an external gets or an update adds, and add a fee of 1."""
-    for _, _, operation, _ in _iter_handlers(case):
+    for _, _, operation, key in _iter_handlers(case):
         fields = {} if "poll" in operation else _get_message(case, operation)["fields"]
         names = [name for name, type_ in fields.items() if type_ == "int" or "int" in [*type_][:1]]
-        if not names:
+        if not (names := [name for name in names if f"input.{name}" not in key]):
             continue
         pattern = re.compile(rf"\binput\.({'|'.join(names)})\b")
         for step in (step for block in iter_blocks(operation) for step in block):
@@ -238,6 +247,7 @@ HIDING_REWRITES = {
         append_keyed_call,
         prepend_read_only_call,
         add_test_of_row,
+        add_pause_switch,
         add_test_of_call,
         accept_repeated_email,
         accept_lost_email,

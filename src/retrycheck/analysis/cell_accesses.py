@@ -137,7 +137,8 @@ class AccessAnalysis:
             cell
             for step in filter(is_marked_as_work, flow.steps)
             for cell in self.collect_cells(flow.list_conditions(step))
-            if not isinstance(step, Write) or cell.table == f"{self._service}.{step.table}"
+            if (isinstance(step, Write) and cell.table == f"{self._service}.{step.table}")
+            or any(write.cell.table == cell.table for write in self.iter_writes(step))
         }
         identity = set(map(InputField, self.operation.input.identity))
         own_rows = {

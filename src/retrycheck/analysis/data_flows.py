@@ -32,6 +32,7 @@ from retrycheck.model.steps import (
     Return,
     Step,
     TableStatement,
+    Transaction,
     Write,
     get_expressions,
     iter_steps,
@@ -119,13 +120,24 @@ class DataFlow:
 
     def is_guarded(self, step: Step) -> bool:
         """Tell whether `step` depends on a table statement, or commits with a plain insert."""
+        is_tested = any(isinstance(each, TableStatement) for each in self.list_dependencies(step))
+        return is_tested or self._commits_with_insert(step)
+
+    def is_claimed(self, step: Step) -> bool:
+        """Like `is_guarded`, for a table that the operation writes, as only that stops a repeat."""
+        written = {each.table for each in self.steps if isinstance(each, Write)}
+        tables = {s.table for s in self.list_dependencies(step) if isinstance(s, TableStatement)}
+        return not written.isdisjoint(tables) or self._commits_with_insert(step)
+
+    def _commits_with_insert(self, step: Step) -> bool:
         transaction = self._transactions.get(step.index)
         return any(
-            isinstance(dependency, TableStatement) for dependency in self.list_dependencies(step)
-        ) or any(
             isinstance(each, Insert) and each.on_conflict == "fail"
             for each in iter_steps(transaction.steps if transaction else ())
         )
+
+    def get_transaction(self, step: Step) -> Transaction | None:
+        return self._transactions.get(step.index)
 
     def share_transaction(self, step: Step, other: Step) -> bool:
         return self._transactions.get(step.index, step) is self._transactions.get(other.index)
@@ -258,19 +270,6 @@ class DataFlow:
         """Return the step whose `as` is `binding`, unless several are."""
         indexes = self._definitions[binding]
         return self.steps[indexes[0]] if len(indexes) == 1 else None
-
-
-def collect_effects(flow: DataFlow, indexes: Iterable[int]) -> set[int]:
-    """Return those of `indexes` that do work, or that roll back a transaction with work."""
-    reached = set(indexes)
-    steps = [step for step in flow.steps if step.index in reached]
-    writes = [step for step in flow.steps if isinstance(step, Write | Publish)]
-    return {
-        step.index
-        for step in steps
-        if is_marked_as_work(step)
-        or (is_abort(step) and any(flow.share_transaction(step, write) for write in writes))
-    }
 
 
 def is_abort(step: Step) -> bool:

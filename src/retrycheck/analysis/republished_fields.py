@@ -8,7 +8,18 @@ from retrycheck.analysis.footprints import get_key
 from retrycheck.analysis.terms import Guard, StepGuards
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Binary, Constant, Fresh, InputField
-from retrycheck.model.steps import If, Insert, Let, Publish, Step, iter_steps
+from retrycheck.model.steps import (
+    Call,
+    If,
+    Insert,
+    Lookup,
+    Publish,
+    Step,
+    Write,
+    get_expressions,
+    get_step_target,
+    iter_steps,
+)
 
 
 class Republication(NamedTuple):
@@ -77,7 +88,14 @@ def _list_guards(flow: DataFlow, publish: Publish) -> list[Step]:
 
 def _list_admitted_fields(flow: DataFlow, guards: list[Step], fields: list[str]) -> list[str]:
     """Return those of `fields` whose new value passes all of `guards`."""
-    statements = [guard for guard in guards if not isinstance(guard, If | Let)]
+    # Only what a turn of the cycle changes can end it.
+    changed = {get_step_target(step) for step in flow.steps if isinstance(step, Write)}
+    statements = [
+        guard
+        for guard in guards
+        if get_step_target(guard) in changed
+        or (isinstance(guard, Call | Lookup) and flow.collect_fields(get_expressions(guard)))
+    ]
     for guard in statements:
         parts = list(map(flow.resolve_binding, get_key(guard)))
         fields = [field for field in fields if InputField(field) in parts]

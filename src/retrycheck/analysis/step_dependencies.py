@@ -54,7 +54,7 @@ class StepDependencies:
             is_branch = isinstance(step, If)
             for block in get_blocks(step):
                 self._visit_block(block, enclosing | {step.index} if is_branch else enclosing)
-            if is_branch and any(isinstance(each, Return | Fail) for each in iter_steps((step,))):
+            if is_branch and _can_exit(step):
                 self._exiting_branches.add(step.index)
 
     def _visit_transaction(self, transaction: Transaction) -> None:
@@ -86,6 +86,16 @@ class StepDependencies:
             else:
                 after = after.union(*blocks, (step.index,) if self._is_work(step) else ())
         return after
+
+
+def _can_exit(step: Step) -> bool:
+    """A handler that only fails does what the attempt does without it."""
+    handlers = [getattr(step, name, None) for name in ("on_error", "on_timeout")]
+    return isinstance(step, Return | Fail) or any(
+        any(map(_can_exit, block))
+        for block in get_blocks(step)
+        if not (block in handlers and block and isinstance(block[0], Fail))
+    )
 
 
 def _is_rollback(step: Step) -> bool:

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from retrycheck.lints.losses.unset_columns import map_unset_columns
+from retrycheck.model.expressions import Expired
 from retrycheck.model.steps import PrefixRead, Read, iter_steps
 from retrycheck.rules.runtime import create_early_input_fact
 from retrycheck.schema.facts import Fact, format_fact_path
@@ -14,6 +15,7 @@ from retrycheck.semantics.properties.early_inputs import (
     list_overtaken_writes,
     map_awaited_tables,
 )
+from retrycheck.semantics.properties.partial_paths import FALSE, substitute_variables
 from retrycheck.slices.results import LocalResult, create_unknown
 from retrycheck.slices.slices import Slice
 
@@ -42,12 +44,21 @@ def describe_early_reply(slice_: Slice) -> LocalResult:
     if loss := _describe_lagging_read(slice_):
         return create_unknown("unconfirmed", loss)
     if loss := _describe_unset_column(slice_):
-        reason = f"{loss} Test for that state and `fail` on it, or return with `abandoned` there"
+        reason = (
+            f"{loss} If each row starts with a valid value, and `initial` names none, mark its "
+            "`read` `bookkeeping`. Otherwise test for that state and `fail` on it, or return with "
+            "`abandoned` there"
+        )
     elif _has_early_input(slice_) and not _has_early_input(slice_, trusts_reactions=True):
         reason = (
             "An input that overtakes another may be acknowledged without its work. What it does "
             "instead may be a mere alert, as no step of the service takes it up. Let it `fail` "
             "there, or return with `abandoned` if that step settles the input"
+        )
+    elif (timely := _remove_deadlines(slice_)) and _has_early_input(timely):
+        reason = (
+            "An input that overtakes another may be acknowledged without its work while "
+            "`expired()` is false. Let it `fail` there"
         )
     elif _has_early_input(slice_):
         reason = (
@@ -71,8 +82,17 @@ def _may_be_early(slice_: Slice) -> bool:
     if not resolve_environment(slice_, "may").has_early_inputs:
         return False
     converted = convert_sending_pollers(slice_) or slice_
-    variants = filter(None, (converted, convert_awaited_calls(converted)))
-    return any(map(_has_early_input, variants)) or _describe_unset_column(slice_) is not None
+    variants = (converted, convert_awaited_calls(converted), _remove_deadlines(converted))
+    has_early_input = any(map(_has_early_input, filter(None, variants)))
+    return has_early_input or _describe_unset_column(slice_) is not None
+
+
+def _remove_deadlines(slice_: Slice) -> Slice | None:
+    """What an input does only after a deadline does not handle one that is early before it."""
+    steps = substitute_variables(slice_.operation.steps, {Expired(): FALSE})
+    if steps == slice_.operation.steps:
+        return None
+    return replace(slice_, operation=replace(slice_.operation, steps=steps))
 
 
 def _describe_unset_column(slice_: Slice) -> str | None:

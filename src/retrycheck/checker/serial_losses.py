@@ -1,12 +1,16 @@
 """Extends a proof, by a rule or by search, to the comparisons of `solver.serial_losses`."""
 
+from contextlib import suppress
+
 from msgspec.structs import replace
 
 from retrycheck.lints.losses.candidates import Candidates, find_candidates
 from retrycheck.lints.losses.patterns import describe_loss_pattern
+from retrycheck.lints.losses.poison_inputs import fix_constant_rows
 from retrycheck.lints.losses.unanswered_calls import describe_unanswered_call
 from retrycheck.model.plain_forms import build_plain_operation
 from retrycheck.semantics.execution.runtime import resolve_facts
+from retrycheck.semantics.properties.failing_inputs import ProbeLimitError, create_return_probe
 from retrycheck.slices.normalization import convert_operations, normalize_slice
 from retrycheck.slices.results import LocalResult, create_unknown
 from retrycheck.slices.slices import Slice
@@ -30,11 +34,28 @@ def _describe_plain_loss(slice_: Slice) -> str | None:
     return describe_serial_loss(plain, candidates)
 
 
+def _describe_poison_input(slice_: Slice) -> str | None:
+    if (variant := fix_constant_rows(slice_)) is None:
+        return None
+    with suppress(ProbeLimitError):
+        if create_return_probe(variant) is None:
+            return None
+    from retrycheck.solver.first_attempts import may_have_failing_input
+
+    if not may_have_failing_input(variant):
+        return None
+    return (
+        "An input may fail on every attempt, given rows that no step of the model deletes or "
+        "changes. Let it `return` there, with `abandoned` if it ends without its work, or model "
+        "the operation whose write it waits for."
+    )
+
+
 def cover_serial_losses(slice_: Slice, result: LocalResult) -> LocalResult:
     """Return `result` unless it is a proof that a comparison of serial runs contradicts."""
     if result.verdict != "proven":
         return result
-    if reason := _describe_plain_loss(slice_):
+    if reason := _describe_plain_loss(slice_) or _describe_poison_input(slice_):
         return create_unknown("unconfirmed", reason)
     if (candidates := find_candidates(slice_)) == Candidates():
         return result

@@ -9,6 +9,7 @@ from retrycheck.checker.layers import LayeredSearch
 from retrycheck.checker.searching import check_by_search
 from retrycheck.checker.verdicts import join_proofs
 from retrycheck.lints.losses.patterns import describe_loss_pattern
+from retrycheck.lints.losses.race_variants import iter_race_variants
 from retrycheck.lints.losses.variants import Variant, fix_peer_results, iter_variants
 from retrycheck.schema.goals import StepReference
 from retrycheck.semantics.bounds.counter_resets import accelerate_counters
@@ -122,6 +123,14 @@ def cover_excused_work(slice_: Slice, result: LocalResult, search: LayeredSearch
         result = check_variant(variant.slice, result, search, variant.reason_template, is_relevant)
         if result.verdict != "proven":
             break
+    return result
+
+
+def cover_excused_races(slice_: Slice, result: LocalResult, search: LayeredSearch) -> LocalResult:
+    """Return `result` unless it is a proof that rests on an unrelated exit or mark."""
+    for variant, reason_template in iter_race_variants(slice_):
+        if result.verdict == "proven":
+            result = check_variant(variant, result, search, reason_template)
     return result
 
 

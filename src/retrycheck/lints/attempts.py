@@ -420,6 +420,15 @@ def list_tests(flow: DataFlow) -> list[Expression]:
     return list(filter(None, tests))
 
 
+def iter_traced_fields(values: Iterable[TracedValue | None]) -> Iterator[InputField]:
+    """Yield the fields that `values` are, or from which arithmetic computes them."""
+    for value in values:
+        if isinstance(value, InputField):
+            yield value
+        elif isinstance(value, ComputedValue) and "." not in value.function:
+            yield from iter_traced_fields(value.operands)
+
+
 def map_literals(values: Mapping[str, object]) -> dict[str, Scalar]:
     return {name: value.value for name, value in values.items() if isinstance(value, Constant)}
 

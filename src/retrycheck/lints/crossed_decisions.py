@@ -165,6 +165,7 @@ def _has_reaction(attempt: Attempt) -> bool:
         isinstance(dependency, Read | Write)
         and not dependency.bookkeeping
         and dependency.table != get_step_target(step)
+        and dependency.table in attempt.profile.table_writers
         for _, step in attempt.list_sites()
         if is_marked_as_work(step)
         for dependency in attempt.flow.list_dependencies(step)

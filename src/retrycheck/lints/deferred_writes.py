@@ -480,7 +480,7 @@ class _Race:
             or not any(w.sign == "-" for w in self._source.chains.list_writes(self._first.name))
         ):
             return None
-        cell = later.write.cell._replace(column=self._cell.column)
+        cell, flow = later.write.cell._replace(column=self._cell.column), invocation.analysis.flow
         for change in self._changes:
             if (
                 not admits_status(invocation, later.step, cell, change.value)
@@ -488,7 +488,9 @@ class _Race:
                 and not any(
                     (is_marked_as_work(step) or isinstance(step, Fail))
                     and admits_status(invocation, step, cell, change.value)
-                    for step in invocation.analysis.flow.steps
+                    and later.step.table
+                    in map(get_step_target, (step, *flow.list_dependencies(step)))
+                    for step in flow.steps
                 )
             ):
                 return (

@@ -1,6 +1,6 @@
 """One input that reaches the same work twice.
 
-The two routes are two sends, or a send and an own increment by a field. Their work has equal
+The two routes are two sends, or a send and an own increment or insert. Their work has equal
 arguments and no shared key. A route ends at a receiver that sends after work of its own, unless
 that reports a failure or only stores generated identifiers.
 """
@@ -10,9 +10,9 @@ import itertools
 from collections.abc import Hashable, Iterator, Mapping
 
 from retrycheck.analysis.cell_accesses import get_assignments
-from retrycheck.analysis.footprints import get_output_channel, is_send
-from retrycheck.lints.attempts import Attempt, StepInstance
-from retrycheck.lints.fan_out import WORK_LEVEL, guard_fan_out, map_relayed_work
+from retrycheck.analysis.footprints import Channel, get_output_channel, is_send
+from retrycheck.lints.attempts import Attempt, OpaqueValue, StepInstance, TracedValue
+from retrycheck.lints.fan_out import WORK_LEVEL, guard_fan_out, iter_all_sites, map_relayed_work
 from retrycheck.lints.relays import list_failure_sites
 from retrycheck.lints.repeated_jobs import group_subscribers
 from retrycheck.lints.repeated_work import (
@@ -32,8 +32,10 @@ from retrycheck.lints.resends import iter_repeat_hazards
 from retrycheck.lints.return_paths import ANY_FIELD, map_field_sources
 from retrycheck.lints.version_guards import is_increment
 from retrycheck.lints.work_targets import collect_common_targets
+from retrycheck.model.expressions import Constant
 from retrycheck.model.steps import (
     Call,
+    Insert,
     Publish,
     Write,
     get_step_target,
@@ -41,6 +43,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.relays import list_relayed_topics
 from retrycheck.relations.views import derive_relation
 from retrycheck.slices.values import Hazard
 
@@ -52,6 +55,7 @@ def iter_double_routes(
     if footprint.sends:
         yield from guard_fan_out(_iter_own_routes(relations, profile, name), name, "works_once")
         yield from guard_fan_out(_iter_local_routes(relations, profile, name), name, "works_once")
+        yield from guard_fan_out(_iter_second_rows(relations, profile, name), name, "works_once")
     topic = profile.service.operations[name].topic
     if topic and (footprint.sends or footprint.externals):
         yield from guard_fan_out(_iter_shared_failures(relations, name, topic), name, "works_once")
@@ -131,6 +135,64 @@ def _iter_local_routes(
             if repeat.first.column and can_repeat:
                 keys = collect_keys(first) & collect_keys(second, {attempt})
                 yield from iter_repeat_hazards(name, cause, repeat._replace(shared_keys=keys))
+
+
+def _iter_second_rows(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """An operation inserts a row, and a receiver of its send inserts its data under another key."""
+    flow = profile.get_data_flow(name)
+    for insert in (s for s in flow.steps if isinstance(s, Insert) and not s.bookkeeping):
+        writers = {
+            other: profile.footprints[other].input_channel
+            for other, _ in profile.table_writers[insert.table]
+            for step in profile.footprints[other].steps
+            if other != name and isinstance(step, Insert) and step.table == insert.table
+            if step.values.keys() == insert.values.keys()
+        }
+        if not (writers and flow.collect_fields(insert.values.values())):
+            continue
+        own = StepInstance(Attempt(relations, name), insert)
+        for site in _iter_receiving_sites(own, writers):
+            if (
+                isinstance(site.step, Insert)
+                and site.attempt.name != name
+                and site.get_row()[:2] == own.get_row()[:2]
+                and site.get_row() != own.get_row()
+                and _map_data(site) == _map_data(own)
+            ):
+                reason = (
+                    f"It inserts a row of {insert.table}, and {site.attempt.name} inserts the same "
+                    "values for its input under another key. Give both inserts one key, or remove "
+                    "one."
+                )
+                yield Hazard(name, "works_once", insert.table, reason)
+
+
+def _iter_receiving_sites(
+    own: StepInstance, names: Mapping[str, Channel]
+) -> Iterator[StepInstance]:
+    """Yield the steps of those of `names` that get an input from a send beside `own`."""
+    attempt = own.attempt
+    for site in attempt.list_sites():
+        send = site.step
+        if not is_send(send) or send.compensates or not attempt.flow.can_both_run(own.step, send):
+            continue
+        direct = [name for name, channel in names.items() if channel == get_output_channel(send)]
+        if isinstance(send, Call):
+            yield from iter_all_sites([site] if direct else [])
+        elif direct:
+            subscribers = attempt.list_subscribers(send, direct)
+            yield from (each for subscriber in subscribers for each in subscriber.list_sites())
+        elif any(
+            send.topic in list_relayed_topics(attempt.relations, channel.name, is_downstream=False)
+            for channel in names.values()
+            if channel.is_topic
+        ):
+            yield from iter_all_sites([site])
+
+
+def _map_data(insert: StepInstance) -> dict[str, TracedValue]:
+    values = insert.map_values().items()
+    return {name: v for name, v in values if not isinstance(v, Constant | OpaqueValue)}
 
 
 def _list_incrementing_operations(profile: ServiceProfile, work: Work) -> list[str]:

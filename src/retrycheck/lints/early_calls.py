@@ -16,7 +16,7 @@ from retrycheck.lints.overtaken_messages import check_early_inputs
 from retrycheck.lints.repeated_work import have_different_literals
 from retrycheck.model.declarations import FieldType
 from retrycheck.model.expressions import BindingMember, Constant, InputField
-from retrycheck.model.steps import Call, Fail, Return, Step, Write
+from retrycheck.model.steps import Call, Fail, Return, Step, Write, get_expressions
 from retrycheck.relations.early_requests import find_excluding_facts
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
@@ -239,7 +239,9 @@ def _can_create_subject(call: _ExternalCall, other: _ExternalCall, outcome: str)
     """A call that waits on `outcome` is the later one."""
     if other.name == call.name:
         is_alternative = not call.flow.can_both_run(call.step, other.step)
-        is_chosen = not any(isinstance(s, Call) for s in call.flow.list_dependencies(call.step))
+        queries = (s for s in call.flow.list_dependencies(call.step) if isinstance(s, Call))
+        subject = call.flow.collect_fields(get_expressions(call.step))
+        is_chosen = not any(subject & call.flow.collect_fields(get_expressions(s)) for s in queries)
         if not (is_alternative and is_chosen) or _share_state(call.footprint, call.footprint):
             return False
     if other.step.target != call.step.target:

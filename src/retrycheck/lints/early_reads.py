@@ -60,7 +60,7 @@ class _EarlyReads:
     def iter_early_queries(self, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
         """Yield each query of the subscriber `name` that can precede the write which it asks for.
 
-        A callee that does work has its own test for early inputs.
+        A callee that writes that table has its own test for early inputs.
         """
         footprint = profile.footprints[name]
         if not (footprint.callees and footprint.input_channel.is_topic):
@@ -110,7 +110,11 @@ class _EarlyReads:
                         set(),
                     )
                 ):
-                    yield create_hazard(read, write.operation, "uses a value that is still unset")
+                    loss = (
+                        "uses a value that is still unset. If each row starts with a valid value, "
+                        "and `initial` names none, mark the query `bookkeeping`"
+                    )
+                    yield create_hazard(read, write.operation, loss)
 
     def iter_early_jobs(self, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
         """Yield each poller that can end a job of the subscriber `name` before an awaited write."""
@@ -157,10 +161,12 @@ class _EarlyReads:
     def _list_awaited_writes(
         self, read: CalledStep, own_operations: set[str]
     ) -> list[tuple[str, Insert | Update]]:
-        """If `read` is that of a query, return the writes of its table by other operations."""
+        """Return the writes of the table of `read` by other operations, unless its own has one."""
         profile = self._finder.get_profile(read.operation)
+        flow = profile.get_data_flow(read.operation)
         if not isinstance(read.step, Read | PrefixRead) or any(
-            map(is_marked_as_work, profile.footprints[read.operation].steps)
+            isinstance(step, Write) and step.table == read.step.table and not step.bookkeeping
+            for step in flow.steps
         ):
             return []
         writes = iter_table_writes(profile, [read.step.table])
@@ -169,15 +175,16 @@ class _EarlyReads:
     def _iter_first_values(
         self, read: CalledStep, own_operations: set[str]
     ) -> Iterator[CalledStep]:
-        """Yield those writes, with only the assignments that replace a first literal by data."""
+        """Yield those writes, with only the assignments that replace a first value by data."""
         profile = self._finder.get_profile(read.operation)
         for writer, step in self._list_awaited_writes(read, own_operations):
-            columns = profile.service.tables[step.table].columns
+            columns = (table := profile.service.tables[step.table]).columns
+            is_open = table.initial != "absent" and not getattr(read.entry, "bookkeeping", False)
             if assignments := {
                 name: value
                 for name, value in get_assignments(step).items()
                 if not isinstance(value, Constant) and columns[name].kind in ("int", "string")
-                if collect_old_values(profile, step, name)
+                if collect_old_values(profile, step, name) or is_open
             }:
                 yield CalledStep(step, writer, replace(step, assignments=assignments), {})
 

@@ -1,10 +1,10 @@
 """Amounts that a version guard drops together with the state of a late input."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import is_marked_as_work
-from retrycheck.lints.attempts import Attempt, StepInstance
+from retrycheck.lints.attempts import Attempt, StepInstance, TracedValue, iter_traced_fields
 from retrycheck.lints.fan_out import FanOutError, iter_all_sites
 from retrycheck.lints.repeated_work import AMOUNT, map_work
 from retrycheck.lints.version_guards import (
@@ -39,6 +39,10 @@ def iter_guarded_amounts(
                 yield create_skip_hazard(relations, profile, name, guard, get_step_target(step))
 
 
+def _uses_field(fields: set[InputField], values: Iterable[TracedValue | None]) -> bool:
+    return not fields.isdisjoint(iter_traced_fields(values))
+
+
 def _needs_each_amount(
     attempt: Attempt, guard: VersionGuard, step: Step, amounts: set[InputField]
 ) -> bool:
@@ -65,13 +69,13 @@ def _needs_each_amount(
             or (isinstance(site.step, Call) and bool(works))
             or (is_marked_as_work(site.step) and is_row_of_input(site))
         )
-        return any(work.arguments.get(AMOUNT) in amounts for work in works) or (
-            is_record and not (amounts - state).isdisjoint(site.map_values().values())
+        return _uses_field(amounts, (work.arguments.get(AMOUNT) for work in works)) or (
+            is_record and _uses_field(amounts - state, site.map_values().values())
         )
 
     def has_amount(site: StepInstance) -> bool:
-        return not (
-            isinstance(site.step, Publish) and amounts.isdisjoint(site.map_values().values())
+        return not isinstance(site.step, Publish) or _uses_field(
+            amounts, site.map_values().values()
         )
 
     try:

@@ -3,7 +3,8 @@
 The write is an `update` that increments a column which it tests or that ends the status which it
 requires, or a `delete`. Beside an untested update of a status, this work does not count:
 
-- Work other than an increment, if a keyed call precedes the update, which then only records it.
+- Work other than an increment, if the update only records a call: it depends on that call, or
+  the call has the key of its row.
 - An insert that does not name the row.
 - Any later work, if the update stores only literals and a poller without `expired()` restores the
   status, as for a dirty flag.
@@ -45,22 +46,29 @@ from retrycheck.slices.values import Hazard
 
 def iter_ignored_misses(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
     steps = profile.footprints[name].steps
-    claims: list[tuple[Step, InvocationWrite]] = [
-        (c.step, c) for c in _iter_untested_claims(chains, name)
+    flow = profile.get_data_flow(name)
+    claims: list[tuple[Step, InvocationWrite, bool]] = [
+        (claim.step, claim, is_tested)
+        for claim in _iter_claims(chains, name)
+        if not (is_tested := _is_tested(claim, _collect_common_columns(claim)))
+        or _only_skips_work(claim)
     ]
     for call in filter(is_marked_as_work, steps):
         if isinstance(call, Call) and call.calls_operation and not call.compensates:
-            flow = profile.get_data_flow(name)
             uses = flow.collect_uses(each for step in steps for each in get_expressions(step))
             is_result_used = any(use.step_index == call.index for use in uses)
             claims += (
-                (call, claim)
-                for claim in _iter_untested_claims(chains, call.target, is_result_used)
+                (call, claim, False)
+                for claim in _iter_claims(chains, call.target)
                 if claim.is_increment or _list_owner_columns(claim)
+                if not _is_tested(claim, _collect_common_columns(claim), is_result_used)
+                or (not is_result_used and _only_returns_miss(claim))
             )
-    for entry, claim in claims:
+    for entry, claim, is_tested in claims:
         invocation = chains.get_first_invocation(name)
         for work in (each for each in steps if _is_separate_work(chains, invocation, entry, each)):
+            if is_tested and claim.step.table in map(get_step_target, flow.list_dependencies(work)):
+                continue
             if claim.is_increment or (
                 _needs_transition(chains, profile, claim, work)
                 if entry is claim.step
@@ -250,10 +258,7 @@ def _is_shared(claim: InvocationWrite) -> bool:
     return None not in cell.key and all(can_share_row(key, cell, cell) for key in keys)
 
 
-def _iter_untested_claims(
-    chains: Chains, name: str, is_result_used: bool | None = None
-) -> Iterator[InvocationWrite]:
-    """`is_result_used` tells whether a caller tests the result, and is `None` for own work."""
+def _iter_claims(chains: Chains, name: str) -> Iterator[InvocationWrite]:
     profile = chains.relations.profiles[get_service_name(name)]
     operation, steps = profile.service.operations[name], profile.footprints[name].steps
     if not any(isinstance(step, Insert | Update) and step.where for step in steps):
@@ -267,25 +272,30 @@ def _iter_untested_claims(
             and (claim.is_increment or not operation.poll)
             and _is_shared(claim)
             and _excludes_next_input(claim)
-            and (
-                not _is_tested(claim, _collect_common_columns(claim), bool(is_result_used))
-                or (is_result_used is False and _only_returns_miss(claim))
-            )
         ):
             yield claim
 
 
-def _only_returns_miss(claim: InvocationWrite) -> bool:
-    """Tell whether a miss of `claim` neither fails the attempt nor leads to work of its own."""
+def _list_miss_reactions(claim: InvocationWrite) -> list[Step] | None:
+    """Return the steps that only a miss of `claim` reaches, or `None` if it decides no step."""
     flow, step = claim.invocation.analysis.flow, claim.step
     missed, matched = (
         collect_reached_steps(flow, {Binding(step.binding or ""): is_matched}, step)
         for is_matched in (False, True)
     )
-    reactions = (each for each in flow.steps if each.index in missed - matched)
-    return missed != matched and not any(
-        isinstance(each, Fail) or is_marked_as_work(each) for each in reactions
-    )
+    return None if missed == matched else [s for s in flow.steps if s.index in missed - matched]
+
+
+def _only_returns_miss(claim: InvocationWrite) -> bool:
+    """Tell whether a miss of `claim` neither fails the attempt nor leads to work of its own."""
+    steps = _list_miss_reactions(claim)
+    return steps is not None and not any(isinstance(s, Fail) or is_marked_as_work(s) for s in steps)
+
+
+def _only_skips_work(claim: InvocationWrite) -> bool:
+    """Tell whether a miss of `claim` undoes nothing, so that its test excuses only later work."""
+    steps = _list_miss_reactions(claim)
+    return steps is not None and not any(map(is_marked_as_work, steps))
 
 
 def _excludes_next_input(claim: InvocationWrite) -> bool:
@@ -361,7 +371,12 @@ def _list_deciding_steps(flow: DataFlow, write: Step) -> list[Step]:
 
 def _can_await(flow: DataFlow, work: Step, update: Step) -> bool:
     """Tell whether `work` takes effect after `update`. A status after a call only records it."""
-    if any(isinstance(s, Call) and s.key and not s.bookkeeping for s in flow.steps[: update.index]):
+    calls = (s for s in flow.steps[: update.index] if isinstance(s, Call) and not s.bookkeeping)
+    row_fields = flow.collect_fields(get_key(update))
+    if any(
+        call.key and (flow.depends_on(update, call) or flow.collect_fields(call.key) == row_fields)
+        for call in calls
+    ):
         return False
     return work.index > update.index or (
         not isinstance(work, Call) and flow.share_transaction(work, update)

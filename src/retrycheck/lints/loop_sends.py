@@ -5,14 +5,13 @@ from itertools import combinations
 
 from retrycheck.analysis.data_flows import is_marked_as_work
 from retrycheck.analysis.footprints import is_send
-from retrycheck.lints.attempts import Attempt, StepInstance
+from retrycheck.lints.attempts import Attempt, StepInstance, iter_traced_fields
 from retrycheck.lints.effects import get_deduplication_key
 from retrycheck.lints.fan_out import guard_fan_out, map_relayed_work
 from retrycheck.lints.payments import is_payment, is_same_payment
 from retrycheck.lints.repeated_work import Work, iter_repeats
 from retrycheck.lints.resends import iter_repeat_hazards
 from retrycheck.model.declarations import Message
-from retrycheck.model.expressions import InputField
 from retrycheck.model.steps import Call, Iteration, Publish, get_step_target, map_iterations
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
@@ -71,7 +70,7 @@ def _can_share_fields(message: Message, iteration: Iteration, fields: set[str]) 
 
 
 def _collect_argument_fields(work: Work) -> set[str]:
-    return {value.name for value in work.arguments.values() if isinstance(value, InputField)}
+    return {field.name for field in iter_traced_fields(work.arguments.values())}
 
 
 def _iter_repeated_totals(

@@ -28,6 +28,7 @@ from retrycheck.model.steps import (
     TableStatement,
     Update,
     Write,
+    get_expressions,
 )
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
@@ -35,6 +36,8 @@ from retrycheck.schema.facts import Fact
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
 from retrycheck.slices.values import Hazard
+
+_STATUS_KINDS = ("list", "string")
 
 
 def check_early_inputs(relations: Relations, name: str, hazard: Hazard) -> Hazard:
@@ -48,13 +51,13 @@ def check_early_inputs(relations: Relations, name: str, hazard: Hazard) -> Hazar
 
 
 def iter_transitions(profile: ServiceProfile, name: str) -> Iterator[tuple[Update, str, Scalar]]:
-    """Yield each literal that the subscriber `name` assigns to a column with a list type."""
+    """Yield each literal that the subscriber `name` assigns to a status column."""
     footprint = profile.footprints[name]
     for step in footprint.steps if footprint.input_channel.is_topic else ():
         if isinstance(step, Update) and not step.bookkeeping:
             columns = profile.service.tables[step.table].columns
             for column, value in step.assignments.items():
-                if isinstance(value, Constant) and columns[column].kind == "list":
+                if isinstance(value, Constant) and columns[column].kind in _STATUS_KINDS:
                     yield step, column, value.value
 
 
@@ -111,7 +114,7 @@ def _iter_status_writes(profile: ServiceProfile, name: str) -> Iterator[_StatusW
         if not isinstance(step, Write) or step.bookkeeping:
             continue
         for column, expression in get_assignments(step).items():
-            if profile.service.tables[step.table].columns[column].kind != "list":
+            if profile.service.tables[step.table].columns[column].kind not in _STATUS_KINDS:
                 continue
             value = profile.get_data_flow(name).resolve_value(expression)
             if isinstance(value, Constant):
@@ -160,17 +163,32 @@ def _overwrites_status(
             return False
         binding = read.binding or ""
         known |= {Exists(binding): True, BindingMember(binding, column): stored_status}
-    return step.index in collect_reached_steps(flow, known) and bool(
-        decide_condition(flow, step.where or Constant(True), known)
+    where = step.where or Constant(True)
+    tests_other_column = any(
+        isinstance(node, RowColumn) and node.name != column and node.name in get_assignments(step)
+        for node in flow.iter_nodes([where])
     )
+    is_admitted = decide_condition(flow, where, known)
+    if is_admitted is None and RowColumn(column) not in flow.iter_nodes([where]):
+        is_admitted = not tests_other_column
+    return step.index in collect_reached_steps(flow, known) and bool(is_admitted)
 
 
 def _list_shared_dependencies(profile: ServiceProfile, name: str, work: Step) -> list[Step]:
-    """Return the dependencies of `work` that another input can affect, as opposed to an inbox."""
+    """Return the dependencies of `work` that another input of `name` can affect.
+
+    Those are statements on a table that it writes, other than an inbox, and calls that name a row.
+    """
     flow, identity = profile.get_data_flow(name), profile.service.operations[name].input.identity
+    tables = profile.footprints[name].written_tables
+    row_fields = flow.collect_fields(get_key(work) or get_expressions(work))
     return [
         step
         for step in flow.list_dependencies(work)
-        if isinstance(step, TableStatement | PrefixRead | Call | Lookup)
-        and not flow.collect_fields(get_key(step)).issuperset(identity)
+        if (isinstance(step, TableStatement | PrefixRead) and step.table in tables)
+        or (
+            isinstance(step, Call | Lookup)
+            and row_fields & flow.collect_fields(get_expressions(step))
+        )
+        if not flow.collect_fields(get_key(step)).issuperset(identity)
     ]

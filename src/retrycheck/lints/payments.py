@@ -3,6 +3,7 @@
 from collections.abc import Hashable, Iterator
 
 from retrycheck.analysis.amounts import has_amount
+from retrycheck.lints.attempts import iter_traced_fields
 from retrycheck.lints.repeated_work import (
     AMOUNT,
     Repeat,
@@ -12,7 +13,7 @@ from retrycheck.lints.repeated_work import (
     iter_repeats,
     map_words,
 )
-from retrycheck.model.expressions import Constant, InputField
+from retrycheck.model.expressions import Constant
 from retrycheck.model.steps import Call, get_step_target
 
 
@@ -20,7 +21,7 @@ def is_payment(work: Work) -> bool:
     """Tell whether `work` is an increment by a field, or a call with an amount."""
     attempt, step = work.site
     if not isinstance(step, Call):
-        return isinstance(work.arguments.get(AMOUNT), InputField)
+        return any(iter_traced_fields([work.arguments.get(AMOUNT)]))
     return has_amount(attempt.operation, attempt.profile.service.tables, attempt.flow, step)
 
 

@@ -5,7 +5,7 @@ leads to the operation that stores the other status, or leaves the model. A colu
 edits among others is no status. A total counts too, if the send leads to an increment of it.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from itertools import combinations
 
 from retrycheck.analysis.cell_accesses import Cell, CellWrite, can_overlap, get_assignments
@@ -13,15 +13,16 @@ from retrycheck.analysis.data_flows import EXISTENCE, is_marked_as_work
 from retrycheck.analysis.footprints import Channel, is_input_function, is_send
 from retrycheck.analysis.preconditions import OTHER_VALUE
 from retrycheck.lints.chains import Chains, Invocation, InvocationWrite
+from retrycheck.lints.delivery_order import check_delivery_order
 from retrycheck.lints.effects import admits_claims, is_irreversible
 from retrycheck.lints.exclusions import CriticalSection, check_section
 from retrycheck.lints.handoffs import list_writers
 from retrycheck.lints.overtaken_messages import check_early_inputs
 from retrycheck.lints.provider_replies import iter_external_calls
 from retrycheck.lints.status_conflicts import admits_status
-from retrycheck.model.declarations import FieldType
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import Call, If, Publish, Step, Update, get_expressions, get_step_target
+from retrycheck.model.type_channels import remove_type_suffixes
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
@@ -69,12 +70,17 @@ def iter_delegated_statuses(chains: Chains, profile: ServiceProfile, name: str) 
 
 
 def _iter_crossed_statuses(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
-    """Find subscribers of two topics that have a callee store different untested statuses."""
+    """Find subscribers of two topics that store different untested statuses, or let a callee."""
     footprint, topic = profile.footprints[name], profile.service.operations[name].topic
-    calls = [s for s in footprint.steps if isinstance(s, Call) and is_marked_as_work(s)]
-    for call in calls if topic and footprint.callees else ():
+    steps = [
+        step
+        for step in filter(is_marked_as_work, footprint.steps)
+        if (isinstance(step, Call) and step.calls_operation)
+        or (isinstance(step, Update) and len(list_writers(profile, step.table)) > 1)
+    ]
+    for step in steps if topic else ():
         invocation = chains.get_first_invocation(name)
-        for write in filter(_is_blind_literal, invocation.preconditions.get_writes(call)):
+        for write in filter(_is_blind_literal, invocation.preconditions.get_writes(step)):
             for contender, _, other in _iter_blind_literals(chains, write.cell):
                 if contender.analysis.operation.topic != topic and other.value != write.value:
                     reason = (
@@ -83,7 +89,10 @@ def _iter_crossed_statuses(chains: Chains, profile: ServiceProfile, name: str) -
                         "newer one. Compare a version, or admit only the earlier statuses in the "
                         "`where`."
                     )
-                    hazard = Hazard(name, "repeats_test", call.target, reason)
+                    hazard = Hazard(name, "repeats_test", get_step_target(step), reason)
+                    if remove_type_suffixes(contender.name) == remove_type_suffixes(name):
+                        operation, key = invocation.analysis.operation, write.cell.key
+                        hazard = check_delivery_order(chains.relations, operation, key, hazard)
                     yield check_early_inputs(chains.relations, name, hazard)
 
 
@@ -153,7 +162,7 @@ def _list_later_statuses(
     increments = [
         write for write in writes if write.sign and write.invocation.name != pending.invocation.name
     ]
-    is_status = type_.kind in ("list", "bool") or isinstance(pending.step, Update)
+    is_status = type_.can_be_status or isinstance(pending.step, Update)
     if increments or not (is_status and pending.value):
         return increments
     return [
@@ -162,7 +171,7 @@ def _list_later_statuses(
         if write.invocation.name != pending.invocation.name
         and not write.invocation.analysis.operation.poll
         if not write.step.bookkeeping and _collect_statuses(write) - {pending.value}
-        if _collect_admitted_statuses(write, type_, pending) - {write.value} > {pending.value}
+        if _collect_admitted_statuses(profile, write, pending) - {write.value} > {pending.value}
     ]
 
 
@@ -186,10 +195,12 @@ def _collect_statuses(write: InvocationWrite) -> set[Constant]:
 
 
 def _collect_admitted_statuses(
-    write: InvocationWrite, type_: FieldType, pending: InvocationWrite
+    profile: ServiceProfile, write: InvocationWrite, pending: InvocationWrite
 ) -> set[Constant | None]:
-    statuses: Sequence[Constant | None] = [*map(Constant, type_.literals)]
-    statuses = statuses or [OTHER_VALUE, pending.value]
+    table, column = pending.step.table, pending.cell.column
+    statuses: list[Constant | None] = [*map(Constant, profile.list_column_values(table, column))]
+    if profile.service.tables[table].columns[column].kind != "list":
+        statuses += OTHER_VALUE, pending.value
     return {s for s in statuses if admits_status(write.invocation, write.step, write.write.cell, s)}
 
 
@@ -239,15 +250,19 @@ def _is_webhook(
 ) -> bool:
     """Tell if `send` leaves the model, and names the row unless `contender` subscribes outside it.
 
-    A `write` that follows a call of its own operation records that call.
+    A `write` records a call of its own operation if it depends on that, or the call is to the
+    same target.
     """
     relations, topic = chains.relations, contender.analysis.operation.topic
-    calls = (
-        step for step in contender.analysis.flow.steps[: write.index] if isinstance(step, Call)
-    )
-    if any(is_irreversible(relations, contender, call) for call in calls):
-        return False
     exits: list[tuple[Invocation, Step]] = [*iter_external_calls(chains, invocation, send)]
+    flow, targets = contender.analysis.flow, {get_step_target(step) for _, step in exits}
+    if any(
+        is_irreversible(relations, contender, call)
+        and (flow.depends_on(write, call) or call.target in targets)
+        for call in flow.steps[: write.index]
+        if isinstance(call, Call)
+    ):
+        return False
     if exits and topic and Channel(topic, is_topic=True) not in relations.sending_services:
         return True
     if isinstance(send, Publish) and send.topic not in relations.subscribing_services:

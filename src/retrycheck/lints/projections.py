@@ -20,7 +20,7 @@ from retrycheck.analysis.cell_accesses import (
 from retrycheck.analysis.data_flows import EXISTENCE, DataFlow, Use, is_marked_as_work
 from retrycheck.analysis.footprints import Footprint, get_key
 from retrycheck.analysis.locks import describe_lock
-from retrycheck.lints.chains import Chains
+from retrycheck.lints.chains import Chains, Invocation
 from retrycheck.model.declarations import External
 from retrycheck.model.expressions import Constant, Expression, InputField
 from retrycheck.model.steps import (
@@ -141,13 +141,11 @@ def iter_sent_projections(chains: Chains, name: str) -> Iterator[Projection]:
             for reader, cell in iter_sent_cells(analysis, publish, value)
             if cell.column and None not in cell.key and not _holds_row(analysis, publish, cell)
         ]
-        for invocation in (
-            chains.list_invocations(first, [publish], frozenset(), True) if sources else ()
-        ):
+        for invocation, fields in _iter_receivers(chains, first, publish) if sources else ():
             for _, step, write, target in invocation.iter_writes():
                 for field, reader, cell in sources:
                     if (
-                        write.value == field
+                        fields.get(write.value) == field
                         and not step.bookkeeping
                         and _is_same_entity(cell, target)
                         and not _has_version_guard(invocation.analysis, step, write, None)
@@ -156,6 +154,19 @@ def iter_sent_projections(chains: Chains, name: str) -> Iterator[Projection]:
                         yield Projection(
                             reader, cell, publish, write._replace(cell=target, locks=locks)
                         )
+
+
+def _iter_receivers(
+    chains: Chains, first: Invocation, publish: Publish
+) -> Iterator[tuple[Invocation, dict[Expression | None, Expression]]]:
+    """Yield each subscriber and its callees, with the field of the message in each own field."""
+    for subscriber in chains.list_invocations(first, [publish], frozenset(), True):
+        analysis = subscriber.analysis
+        yield subscriber, {InputField(n): InputField(n) for n in analysis.operation.input.fields}
+        for call in analysis.flow.steps:
+            if isinstance(call, Call) and call.calls_operation and not call.bookkeeping:
+                for callee in chains.list_invocations(subscriber, [call], frozenset(), True):
+                    yield callee, {InputField(name): value for name, value in call.values.items()}
 
 
 def iter_sent_cells(

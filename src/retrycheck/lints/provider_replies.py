@@ -102,12 +102,18 @@ def iter_external_calls(
                 or (
                     invocation.can_run(call)
                     and all(
-                        identity <= _collect_key_fields(c) for c in invocation.collect_tests(call)
+                        identity <= _collect_key_fields(cell) or not _has_writer(chains, cell)
+                        for cell in invocation.collect_tests(call)
                     )
                 )
             )
         ):
             yield invocation, call
+
+
+def _has_writer(chains: Chains, cell: Cell) -> bool:
+    service, _, table = cell.table.partition(".")
+    return not table or bool(list_writers(chains.relations.profiles[service], table))
 
 
 def _collect_key_fields(cell: Cell) -> set[str]:

@@ -5,7 +5,7 @@ or poller writes its table, and a second message can name the row. The subscribe
 `ordering`, and some subscriber on the way lacks the facts of `delivery_order.py`.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import chain, permutations, product
 from typing import Any, NamedTuple
 
@@ -161,7 +161,13 @@ def _iter_relay_versions(chains: Chains, relay: Invocation, topic: str) -> Itera
 
 
 def _has_column_guard(invocation: Invocation, step: Step) -> bool:
-    return any(cell.column for cell in invocation.analysis.collect_guards(step)[0])
+    return bool(_select_own_columns(invocation, invocation.analysis.collect_guards(step)[0]))
+
+
+def _select_own_columns(invocation: Invocation, cells: Iterable[Cell]) -> set[Cell]:
+    """A test of a table that the operation never writes cannot tell which message is older."""
+    tables = {write.cell.table for write in invocation.analysis.accesses.writes}
+    return {cell for cell in cells if cell.column and cell.table in tables}
 
 
 def _describe_copy(copy: InvocationWrite, origin: _Origin) -> str:
@@ -209,13 +215,15 @@ def _admits_older_value(copy: InvocationWrite) -> bool:
     """Tell whether `copy` tests no column, or only that columns differ from its input."""
     poll = copy.invocation.analysis.operation.poll
     job_table = poll and copy.invocation.qualify_table(poll.table)
-    tested = {cell for cell in copy.write.tested if cell.column and cell.table != job_table}
+    tested = {
+        c for c in _select_own_columns(copy.invocation, copy.write.tested) if c.table != job_table
+    }
     if not tested or not tested <= copy.write.compared:
         return not tested
     flow, step = copy.invocation.analysis.flow, copy.step
     known: dict[Expression, bool] = {}
     for node in flow.iter_nodes(list_guards(flow, step)):
-        if isinstance(node, Binary):
+        if isinstance(node, Binary) and not _is_unrelated_test(copy.invocation, node):
             types = {
                 type(flow.resolve_binding(expression)) for expression in (node.left, node.right)
             }
@@ -227,6 +235,12 @@ def _admits_older_value(copy: InvocationWrite) -> bool:
     return step.index in collect_reached_steps(flow, known) and all(
         decide_condition(flow, write.where or Constant(True), known) for write in writes
     )
+
+
+def _is_unrelated_test(invocation: Invocation, test: Binary) -> bool:
+    analysis = invocation.analysis
+    has_row = RowColumn in map(type, analysis.flow.iter_nodes([test]))
+    return not (has_row or _select_own_columns(invocation, analysis.collect_cells([test])))
 
 
 def _is_same_entity(stored: Key, sent: Key) -> bool:

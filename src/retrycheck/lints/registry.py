@@ -45,6 +45,7 @@ from retrycheck.lints.questions.effect_keys import iter_effect_keys
 from retrycheck.lints.questions.fallbacks import iter_fallbacks
 from retrycheck.lints.questions.ignored_rows import iter_ignored_rows
 from retrycheck.lints.questions.late_inputs import iter_late_inputs
+from retrycheck.lints.questions.sent_settings import iter_sent_settings
 from retrycheck.lints.questions.shared_amounts import iter_shared_amounts
 from retrycheck.lints.questions.write_orders import (
     iter_overtaken_jobs,
@@ -248,6 +249,7 @@ ANALYSES: tuple[Analysis[Any], ...] = (
         Lint("shared-amount", iter_shared_amounts),
         Lint("ignored-row", iter_ignored_rows),
         Lint("coarse-effect-key", iter_effect_keys),
+        Lint("sent-setting", iter_sent_settings),
         Lint("late-input", iter_late_inputs),
         Lint("unordered-write", iter_unordered_writes),
         Lint("unordered-job", iter_unordered_jobs),

@@ -1,12 +1,12 @@
 """Whether a receiver passes its input on, or reports work of its own."""
 
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work, memoize_by_step
-from retrycheck.analysis.footprints import is_send
+from retrycheck.analysis.footprints import get_key, is_send
 from retrycheck.analysis.reachability import collect_reached_steps
 from retrycheck.lints.attempts import Attempt, StepInstance
 from retrycheck.lints.repeated_work import list_marks
 from retrycheck.model.expressions import Binding, BindingMember, Expression, Fresh
-from retrycheck.model.steps import Call, Insert, Step, Update, get_step_target
+from retrycheck.model.steps import Call, Insert, Step, Update, get_expressions, get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.schema.requirements import get_service_name
 
@@ -30,7 +30,19 @@ def _list_other_work(flow: DataFlow, send: Step) -> list[Step]:
         step
         for step in filter(is_marked_as_work, flow.steps)
         if not (is_send(step) or step.index in marks or _maps_identifier(flow, step))
+        if _can_report(flow, send, step)
     ]
+
+
+def _can_report(flow: DataFlow, send: Step, work: Step) -> bool:
+    """Tell whether `send` depends on `work`, commits with it, or repeats one of its values."""
+    data = set(get_expressions(work)).difference(get_key(work))
+    is_about_input = bool(flow.collect_fields(get_expressions(work)))
+    return (
+        (is_about_input and flow.depends_on(send, work))
+        or flow.share_transaction(send, work)
+        or not flow.collect_fields(data).isdisjoint(flow.collect_fields(get_expressions(send)))
+    )
 
 
 def _maps_identifier(flow: DataFlow, step: Step) -> bool:

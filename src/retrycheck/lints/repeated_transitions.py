@@ -61,7 +61,7 @@ def _iter_reversals(
         return
     flow = profile.get_data_flow(name)
     for column, value in literals.items():
-        is_status = profile.service.tables[update.table].columns[column].kind in ("list", "bool")
+        is_status = profile.service.tables[update.table].columns[column].can_be_status
         if not is_status or _admits_value(flow, update, column, value):
             continue
         for other in sorted({writer for writer, _ in profile.table_writers[update.table]}):

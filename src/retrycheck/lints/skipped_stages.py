@@ -50,7 +50,7 @@ def _iter_later_stages(
                 continue
             flow = profile.get_data_flow(peer)
             effects = _list_effects(flow, table, column, status)
-            sources = profile.service.tables[table].columns[column].literals
+            sources = profile.list_column_values(table, column)
             for source in sources if other in effects else ():
                 is_equal = _list_effects(flow, table, column, source) == effects
                 if is_equal and source not in (status, final):

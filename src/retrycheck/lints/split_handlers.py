@@ -54,9 +54,10 @@ def _iter_choices(
 
 
 def _list_values(profile: ServiceProfile, cell: Cell) -> list[Constant]:
-    type_ = profile.service.tables[cell.table.partition(".")[2]].columns.get(cell.column)
-    literals = () if type_ is None else (True, False) if type_.kind == "bool" else type_.literals
-    return list(map(Constant, literals))
+    table = cell.table.partition(".")[2]
+    return list(
+        map(Constant, profile.list_column_values(table, cell.column) if cell.column else ())
+    )
 
 
 def _find_switch(

@@ -142,9 +142,8 @@ def is_requeue(chains: Chains, conflict: StatusConflict) -> bool:
 
 def list_admitted_statuses(chains: Chains, write: InvocationWrite) -> list[Constant]:
     """Return the literals of the cell, other than that of `write`, with which it takes effect."""
-    service = chains.relations.profiles[get_service_name(write.invocation.name)].service
-    type_ = service.tables[write.step.table].columns.get(write.cell.column)
-    literals = (True, False) if type_ is None or type_.kind == "bool" else type_.literals
+    profile = chains.relations.profiles[get_service_name(write.invocation.name)]
+    literals = profile.list_column_values(write.step.table, write.cell.column)
     tested = write.invocation.get_condition(write.step).iter_literals(write.write.cell)
     statuses = map(Constant, literals) if literals else dict.fromkeys(tested)
     return [status for status in statuses if status != write.value and _can_follow(write, status)]

@@ -39,8 +39,7 @@ def iter_expiring_tombstones(
 def _iter_tombstones(profile: ServiceProfile, name: str) -> Iterator[tuple[str, int, str]]:
     """Yield a table with its `retention`, and a peer whose insert a row of that table prevents.
 
-    `name` inserts that row, and would have changed the row that the peer inserts. One of the two
-    is a subscriber.
+    `name` inserts that row, and would have changed the row that the peer inserts.
     """
     footprint = profile.footprints[name]
     inserts = [step for step in footprint.steps if isinstance(step, Insert)]
@@ -54,8 +53,6 @@ def _iter_tombstones(profile: ServiceProfile, name: str) -> Iterator[tuple[str, 
         }
         writers = {peer for table in changed for peer, _ in profile.table_writers[table]}
         for peer in sorted(writers - {name}):
-            if not any(profile.footprints[each].input_channel.is_topic for each in (name, peer)):
-                continue
             flow = profile.get_data_flow(peer)
             rows = [step for step in flow.steps if isinstance(step, Insert)]
             is_inbox = any(

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 from itertools import product
 
-from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
+from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import can_reach_end
 from retrycheck.analysis.reachability import collect_reached_steps, collect_statuses
 from retrycheck.lints.attempts import map_literals
@@ -30,6 +30,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.skipped_work import can_do_work
 from retrycheck.schema.values import Scalar
 from retrycheck.slices.values import Hazard
 
@@ -37,12 +38,18 @@ from retrycheck.slices.values import Hazard
 def iter_unwritten_rows(
     relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
-    """An operation that writes a second table can insert its row only to ensure that it exists."""
-    steps = list(filter(is_marked_as_work, profile.footprints[name].steps))
-    writes = [step for step in steps if isinstance(step, Write)]
+    """An operation that writes the row again can insert it only to ensure that it exists."""
+    steps = [s for s in profile.footprints[name].steps if can_do_work(s, relations.externals)]
+    for insert in (step for step in steps if isinstance(step, Insert)):
+        others = [step for step in steps if isinstance(step, Write) and step is not insert]
+        if len(steps) > 1 and not any(step.table == insert.table for step in others):
+            yield from _iter_work_without_row(profile, name, insert, steps)
+
+
+def _iter_work_without_row(
+    profile: ServiceProfile, name: str, insert: Insert, steps: list[Step]
+) -> Iterator[Hazard]:
     messages = [step for step in steps if isinstance(step, Publish) and not step.compensates]
-    if len(steps) < 2 or len(writes) != 1 or not isinstance(insert := writes[0], Insert):
-        return
     can_conflict = insert.on_conflict != "update" and profile.service.tables[insert.table].unique
     if insert.required or not (
         can_conflict and collect_shareable_fields(profile, name, insert.key)
@@ -84,9 +91,8 @@ def _iter_untested_owners(
     reached = collect_reached_steps(flow, known | {Binding(insert.binding or ""): False}, insert)
     handler = insert.on_error
     can_continue = insert.on_conflict == "ignore" or (handler and can_reach_end(handler))
-    later = [step for step in work if step.index > insert.index]
-    if later and can_continue and all(step.index in reached for step in later):
-        target = get_step_target(later[0])
+    later = [step for step in work if step.index > insert.index and step.index in reached]
+    for target in map(get_step_target, later if can_continue else ()):
         reason = (
             f"If another input has inserted its row of {insert.table}, it takes that row for its "
             f"own, and does its work on {target} too. Compare {', '.join(sorted(owners))} with the "

@@ -20,6 +20,7 @@ from retrycheck.model.steps import (
 from retrycheck.premises.contexts import ServiceContext
 from retrycheck.premises.premises import Premise, create_identity_premises, get_premise
 from retrycheck.premises.resolved_keys import get_resolved_profile
+from retrycheck.premises.sent_sequences import explain_repeated_sequence
 from retrycheck.premises.sent_values import (
     SentField,
     ServiceValues,
@@ -212,7 +213,7 @@ class StaticPremises:
             step
             for step in self._profile.footprints[operation].sends[channel]
             if not any(isinstance(step.values[name], Fresh) for name in identity)
-            and not (isinstance(step, Publish) and step.outbox and flow.is_guarded(step))
+            and not (isinstance(step, Publish) and step.outbox and flow.is_claimed(step))
         ]
 
     def _explain_long_window(self, premise: Premise, operation: str) -> str | None:
@@ -224,7 +225,7 @@ class StaticPremises:
         )
         for step in sends if sender.poll is None else ():
             parts = (step.values[name] for name in self._context.get_message(channel).identity)
-            if not flow.is_guarded(step) and not flow.collect_fields(parts) >= {
+            if not flow.is_claimed(step) and not flow.collect_fields(parts) >= {
                 *sender.input.identity
             }:
                 return (
@@ -313,7 +314,7 @@ class StaticPremises:
             )
         elif premise.kind == "keeps_type":
             return self._explain_broken_list_key(premise, operation) or self._explain_broken_type(
-                premise, self._get_values(premise, operation)
+                premise, operation
             )
         elif premise.kind == "returns_value" and self._get_values(premise, operation).can_be_null:
             return (
@@ -379,13 +380,24 @@ class StaticPremises:
                 )
         return None
 
-    def _explain_broken_type(self, premise: Premise, values: ValueSet) -> str | None:
+    def _explain_broken_type(self, premise: Premise, operation: str) -> str | None:
+        values = self._get_values(premise, operation)
         type_ = self._context.get_message(premise.channel).fields[premise.field]
         if type_.kind == "sequence" and values.has_other_source:
             return (
                 f"Its {premise.field} comes from neither a `sequence` nor a counter. Count it in a "
                 "column, or declare the field `int`."
             )
+        if type_.kind == "sequence" and (
+            reason := explain_repeated_sequence(
+                self._profile,
+                operation,
+                self._profile.footprints[operation].sends[premise.channel],
+                self._context.get_message(premise.channel),
+                premise.field,
+            )
+        ):
+            return reason
         if not values.is_within(type_):
             return (
                 f"Its {premise.field} can lie outside the declared range. Test the value before "

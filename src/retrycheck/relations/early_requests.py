@@ -1,6 +1,6 @@
 """The requests that can be early, and the rejections of them that no caller acts on."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from retrycheck.analysis.continuations import map_effect_times
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
@@ -21,6 +21,7 @@ from retrycheck.model.steps import (
     Step,
     Update,
     Write,
+    get_step_target,
 )
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
@@ -102,13 +103,24 @@ def _iter_pending_receivers(
     for channel, sends in footprint.sends.items():
         if channel.is_topic:
             for topic in list_relayed_topics(relations, channel.name):
-                yield from owner.subscribers.get(topic, ())
+                yield from _list_with_callees(owner, owner.subscribers.get(topic, ()))
         elif channel.name in owner.footprints:
             times = map_effect_times(operation)
             writes = (s for s in footprint.steps if isinstance(s, Write) and s.table == table)
             is_polled = operation.poll is not None and operation.poll.table == table
             if is_polled or any(times[write.index] < sends[-1].index for write in writes):
-                yield channel.name
+                yield from _list_with_callees(owner, [channel.name])
+
+
+def _list_with_callees(profile: ServiceProfile, operations: Iterable[str]) -> list[str]:
+    """Return `operations`, and those of the same service that they call."""
+    names = list(operations)
+    for name in names:
+        callees = profile.footprints[name].callees
+        names += sorted(
+            each for each in callees if each in profile.footprints and each not in names
+        )
+    return names
 
 
 def _get_fact_path(operation: str) -> FactPath:
@@ -139,12 +151,13 @@ def _iter_callers(relations: Relations, callee: str) -> Iterator[Operation]:
 
 
 def _iter_enqueuers(relations: Relations, name: str) -> Iterator[Operation]:
-    """If `name` is a poller, yield each operation that only stores its input as a job for it."""
+    """If `name` is a poller, yield each operation that only inserts into its table."""
     profile = relations.profiles[get_service_name(name)]
     poll = profile.service.operations[name].poll
     for writer in sorted({w for w, _ in profile.table_writers.get(poll.table, ())} if poll else ()):
         work = list(filter(is_marked_as_work, profile.footprints[writer].steps))
-        if poll and all(isinstance(step, Insert) and step.table == poll.table for step in work):
+        writes = [step for step in work if poll and get_step_target(step) == poll.table]
+        if all(isinstance(step, Insert) for step in writes):
             yield from [profile.service.operations[writer]] * (writer != name)
 
 

@@ -23,13 +23,14 @@ from retrycheck.analysis.footprints import (
 from retrycheck.analysis.key_patterns import KeyAnalysis, relate_keys
 from retrycheck.analysis.nullability import collect_nullable_fields
 from retrycheck.analysis.republished_fields import Republication, iter_republications
+from retrycheck.analysis.statuses import list_column_values
 from retrycheck.analysis.terms import Guard, StepGuards, Term, create_term
 from retrycheck.model.declarations import External, Operation, Service, Table
 from retrycheck.model.expressions import Expression
 from retrycheck.model.plain_forms import build_plain_service
 from retrycheck.model.steps import Call, Lookup, PrefixRead, Read
 from retrycheck.relations.collisions import ProviderKey, is_key_stored
-from retrycheck.schema.values import compute_digest
+from retrycheck.schema.values import Scalar, compute_digest
 from retrycheck.slices.normalization import normalize_service
 from retrycheck.slices.slices import Callee
 
@@ -136,6 +137,15 @@ class ServiceProfile:
         if name not in self._guards:
             self._guards[name] = StepGuards(self.service.operations[name], self.get_data_flow(name))
         return self._guards[name].get_guards(step_index)
+
+    def list_column_values(self, table: str, column: str) -> tuple[Scalar, ...]:
+        """Return the values that `column` can hold as a status, or none if it is no status."""
+        operations = (
+            operation
+            for name, operation in self.service.operations.items()
+            if table in self.footprints[name].accessed_tables
+        )
+        return list_column_values(operations, table, self.service.tables[table], column)
 
     def can_report_cells(self, name: str) -> bool:
         """Tell whether a result of the operation `name` can report a cell that it read itself."""

@@ -159,8 +159,8 @@ LINT_TEXTS = {
     ),
     "delegated-status": LintText(
         ("race_freedom",),
-        "Subscribers of two topics each store a different status in one cell without a test, at "
-        "least one of them through a callee.",
+        "Subscribers of two topics each store a different status in one cell without a test, "
+        "directly or through a callee.",
         "The events `paid` and `refunded` both set the status through one callee, in either order.",
         "Compare a version, or admit only the earlier statuses in the `where`.",
         "The later subscriber has `early_inputs: excluded`.",
@@ -310,10 +310,14 @@ LINT_TEXTS = {
     ),
     "ignored-decline": LintText(
         ("recoverability",),
-        "After a failed outcome of a callee's external, the caller does the same work as after a "
-        "success: the callee returns the same status, or one that the caller does not test.",
-        "The billing service answers `ok` after a declined charge, so the caller ships the order.",
-        "Return another status for each failed outcome, and test it in the caller.",
+        "A step does the same work after a failed outcome as after a success. It can be in the "
+        "operation of the call, in a caller that gets the same status or tests none, or in a "
+        "subscriber, callee or poller that gets the outcome in its input. Storing or sending the "
+        "outcome excuses only the step that does so.",
+        "The billing service records a declined charge and answers `ok`, so the caller ships the "
+        "order.",
+        "Test the outcome before that step. In a callee, return another status for each failed "
+        "outcome.",
         "Either call has `reconciles` or `bookkeeping`.",
     ),
     "ignored-miss": LintText(
@@ -658,6 +662,16 @@ LINT_TEXTS = {
         "returns.",
         "Commit before the send, or send through an `outbox`. Or let a subscriber `fail` until the "
         "row is written, or send it what it needs.",
+    ),
+    "sent-setting": LintText(
+        ("race_freedom",),
+        "A subscriber sends an entity and a value of it to an external, under a key that names "
+        "only the message. Two messages can arrive in either order, and the external may keep only "
+        "the latest value.",
+        "Two changes of an address reach a mailing provider in the wrong order.",
+        "Declare the external `overwrite`, and compare a version before the call. If each call is "
+        "an effect of its own, `accept` the finding.",
+        "The messages of one entity run in order, or the subscriber has `early_inputs: excluded`.",
     ),
     "separated-draw": LintText(
         ("race_freedom",),

@@ -1,7 +1,8 @@
 """Sends to which different inputs can give one identity, so that the receiver acts on only one.
 
-That is often intended, as when any payment of an order starts its one shipment. So it is a premise
-only where the model shows that each input needs its own effect, and otherwise an assumption.
+It is a premise wherever the steps drop a field that can name an entity, or the model shows that
+each input needs its own effect. It is an assumption only for the identifier of a message, and for a
+column that no step gives a shared value.
 """
 
 import functools

@@ -26,7 +26,7 @@ from retrycheck.solver.serial_runs import (
 )
 from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.records import EXISTENCE
-from retrycheck.symbolic.terms import FALSE, Term
+from retrycheck.symbolic.terms import FALSE, Term, convert_bool
 from retrycheck.symbolic.values import NULL
 
 # The other input is produced first, so it has the lower values in a `sequence`.
@@ -111,10 +111,11 @@ class _BothOrders:
         get_initial_cell = self._runs.scenario.get_initial_cell
         existed = terms.is_true(get_initial_cell(table, write.key, EXISTENCE))
         initial = get_initial_cell(table, write.key, column)
-        literals = (
-            terms.create_literal(placeholder.value) for placeholder in candidate.placeholders
+        literals = (terms.create_literal(each.value) for each in candidate.placeholders or ())
+        is_unset = terms.disjoin(
+            convert_bool(candidate.placeholders is None),
+            *[terms.equate_values(initial, literal) for literal in literals],
         )
-        is_unset = terms.disjoin(*[terms.equate_values(initial, literal) for literal in literals])
         is_changed = -terms.equate_values(initial, write.values.get(column, NULL))
         is_null = terms.conjoin(terms.equate_values(initial, NULL), is_unset, is_changed)
         return (

@@ -92,8 +92,23 @@ def may_have_early_input(slice_: Slice, ignored_steps: frozenset[int]) -> bool:
         return True
 
 
+def may_have_failing_input(slice_: Slice) -> bool:
+    """Tell whether an input of `slice_` may fail on every attempt."""
+    search = ScenarioSearch(slice_, "may", use_reductions=False)
+    try:
+        return (
+            _find_failing_scenario(slice_, Budget(search.limits.solver_resource_count)) is not None
+        )
+    except (UndecidedError, ProbeLimitError):
+        return True
+
+
 def _find_failing_input(search: ScenarioSearch, budget: Budget) -> Trace | None:
-    slice_ = search.slice
+    sample = _find_failing_scenario(search.slice, budget)
+    return None if sample is None else _build_trace(search, sample, 0, returns=False)
+
+
+def _find_failing_scenario(slice_: Slice, budget: Budget) -> Scenario | None:
     if slice_.operation.poll is not None or build_masks(slice_).is_closed("always-fails"):
         return None
     if (probe := create_return_probe(slice_)) is None:
@@ -104,8 +119,7 @@ def _find_failing_input(search: ScenarioSearch, budget: Budget) -> Trace | None:
     (attempt,), is_feasible = _run_in_order(scenario, {0: FreeChooser(scenario.terms)})
     solver = LazySolver(scenario.terms, budget)
     solver.require(*scenario.constraints, is_feasible, attempt.run.is_failed)
-    sample = _find_scenario(solver, scenario)
-    return None if sample is None else _build_trace(search, sample, 0, returns=False)
+    return _find_scenario(solver, scenario)
 
 
 def _iter_early_inputs(

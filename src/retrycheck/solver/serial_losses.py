@@ -60,11 +60,13 @@ from retrycheck.solver.repeated_reads import describe_repeated_read
 from retrycheck.solver.serial_runs import (
     Output,
     SerialRuns,
+    describe_ensured_row,
     has_finished,
     has_work_on,
     is_sent,
     is_work_missing,
     list_outputs,
+    list_reactions,
     list_work,
 )
 from retrycheck.symbolic.errors import UndecidedError
@@ -285,7 +287,6 @@ def _describe_shared_mark(slice_: Slice, contender: ConflictingOperation) -> str
     runs = SerialRuns(slice_, InputList(names, (0, int(contender.relation != "same message"))))
     (single,), (peer, second) = runs.add_run([_OWN]), runs.add_run([_OTHER, _OWN])
     terms, second_work, outputs = runs.terms, list_work(second), list_work(peer, second)
-    is_idle = -terms.disjoin(*[output.is_work for output in second_work])
     is_same_kind = contender.relation == "same key" and contender.operation == slice_.operation.name
     flow = get_data_flow(slice_.operation)
     row_conflicts = list(_iter_row_conflicts(runs, contender, single, peer, second))
@@ -300,7 +301,8 @@ def _describe_shared_mark(slice_: Slice, contender: ConflictingOperation) -> str
                 conditions.append(is_skipped)
             is_ambiguous = kind == "status" or (kind == "mark" and not _is_inbox(mark))
             if is_ambiguous or contender.relation == "same key":
-                conditions.append(is_idle)
+                reactions = list_reactions(second, mark.step)
+                conditions.append(-terms.disjoin(*[each.is_work for each in reactions]))
             # Once for each entity is a plausible rule, but not for the amounts added to it.
             is_amount = has_arithmetic(work.step) and get_key(work.step) == get_key(mark.step)
             if is_same_kind and not is_amount:
@@ -343,6 +345,8 @@ def _describe_mark(
         f"input for a duplicate and skip its work on {target}. Give each piece of work its own "
         "mark: add a literal or the identity to the key, or use another column or table."
     )
+    if target == get_step_target(mark.step):
+        reason += describe_ensured_row(work.step)
     if contender.relation in ("same key", "same row"):
         reason += (
             " If only the first input is meant to win, store a literal that names it, or give "

@@ -4,7 +4,8 @@ from collections.abc import Container, Sequence
 from contextlib import closing
 from typing import NamedTuple
 
-from retrycheck.model.steps import Call, Publish, Write
+from retrycheck.analysis.data_flows import get_data_flow
+from retrycheck.model.steps import Call, Insert, Publish, Step, Write, get_step_target
 from retrycheck.model.targets import get_qualified_target
 from retrycheck.semantics.bounds.input_lists import InputList
 from retrycheck.semantics.bounds.value_domains import SliceDomains
@@ -175,6 +176,23 @@ def list_work(*activities: Activity) -> list[Output]:
     return [
         output for one in activities for output in list_outputs(one) if not output.step.bookkeeping
     ]
+
+
+def list_reactions(activity: Activity, mark: Step) -> list[Output]:
+    """Return the work that the target of `mark` decides. Other work says nothing about the mark."""
+    flow, target = get_data_flow(activity.run.operation), get_step_target(mark)
+    return [
+        work
+        for work in list_work(activity)
+        if target in map(get_step_target, (work.step, *flow.list_dependencies(work.step)))
+    ]
+
+
+def describe_ensured_row(step: Step) -> str:
+    """Return the advice for an insert whose row another input may have inserted on purpose."""
+    if not isinstance(step, Insert) or step.on_conflict != "ignore":
+        return ""
+    return " If the insert only ensures that the row exists, mark it `bookkeeping`."
 
 
 def has_finished(activity: Activity, can_reject: bool = False) -> Term:

@@ -12,7 +12,7 @@ services:
       place: {request: {fields: {order_id: string}, identity: order_id}, steps: [{publish: charges, values: {order_id: input.order_id}}]}
   support:
     operations:
-      resend: {request: {fields: {ticket_id: string, order_id: string}, identity: ticket_id}, steps: [{publish: charges, values: {order_id: input.order_id}}]}
+      resend: {request: {fields: {ticket_id: string, order_id: string}, identity: ticket_id}, requires: {idempotency: {key: order_id}}, steps: [{publish: charges, values: {order_id: input.order_id}}]}
   billing:
     operations:
       pay: {subscribe: charges, steps: [{call: psp, key: input.order_id, counts: {sale.charged: input.order_id}}]}

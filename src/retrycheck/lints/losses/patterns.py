@@ -34,13 +34,15 @@ from retrycheck.model.steps import (
     Update,
     Write,
     get_expressions,
+    get_step_target,
     iter_steps,
     map_iterations,
 )
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.execution.providers import get_provider, list_working_steps
+from retrycheck.semantics.properties.checks import find_refusal_steps
 from retrycheck.semantics.properties.endings import find_steps_before_ending
-from retrycheck.semantics.properties.findings import Executable, get_step_target
+from retrycheck.semantics.properties.findings import Executable
 from retrycheck.semantics.properties.partial_paths import (
     NULL,
     TRUE,
@@ -67,6 +69,7 @@ def describe_loss_pattern(slice_: Slice) -> str | None:
         _iter_merged_jobs,
         _iter_rejected_jobs,
         _iter_null_operands,
+        _iter_work_before_rejection,
     )
     return next((reason for find_reasons in finders for reason in find_reasons(slice_)), None)
 
@@ -367,6 +370,29 @@ def _iter_uninformed_work(slice_: Slice, poller: Operation, row: Valuation) -> I
         if isinstance(step, Executable) and step in working_steps and not is_informed:
             is_exempt = step.compensates or get_step_target(step) in (*sources, poller.poll.table)
             yield from () if is_exempt else (step,)
+
+
+def _iter_work_before_rejection(slice_: Slice) -> Iterator[str]:
+    """The search takes such work for the record of a refusal. It is one if a rejection reads it."""
+    flow = get_data_flow(slice_.operation)
+    rejections = [step for step in flow.steps if isinstance(step, Return) and step.rejected]
+    tested = {
+        get_step_target(source) for step in rejections for source in flow.list_dependencies(step)
+    }
+    for step in (flow.steps[index] for index in sorted(find_refusal_steps(slice_))):
+        later = (
+            end for end in rejections if end.index > step.index and flow.can_both_run(step, end)
+        )
+        is_kept = not all(end.rollback and flow.share_transaction(step, end) for end in later)
+        is_record = get_step_target(step) in tested and not any(
+            isinstance(value, Binary) for value in get_updates(step).values()
+        )
+        if is_kept and isinstance(step, Executable) and not (is_record or step.compensates):
+            yield (
+                f"It does work on {get_step_target(step)} and then rejects its input, which says "
+                "that nothing was done. If that step only records the refusal, mark it "
+                "`bookkeeping`. If it undoes other work, mark it with `compensates`."
+            )
 
 
 def _iter_null_operands(slice_: Slice) -> Iterator[str]:

@@ -1,8 +1,9 @@
 """The columns that an early input can use before another input has set them.
 
-A column is *unset* if its row is absent, or it is `null`, or it holds a literal from `initial` or
-from an insert. Using one is no violation if the input handles being early, or if a step does work
-only in the early order.
+A column is *unset* if its row is absent, or it is `null`, or it holds a literal from an insert or a
+value that `initial` admits. A `read` with `bookkeeping` says that an open initial value will do.
+Using one is no violation if the input handles being early, or if a step does work only in the early
+order.
 """
 
 from collections.abc import Iterator
@@ -12,7 +13,7 @@ from retrycheck.analysis.cell_accesses import AccessAnalysis, Cell
 from retrycheck.analysis.data_flows import EXISTENCE, get_data_flow
 from retrycheck.analysis.footprints import compute_footprint
 from retrycheck.model.expressions import Constant, RowColumn, iter_nodes
-from retrycheck.model.steps import Delete, Insert, Write, get_expressions, iter_steps
+from retrycheck.model.steps import Delete, Insert, Read, Write, get_expressions, iter_steps
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.execution.providers import list_working_steps
 from retrycheck.semantics.properties.early_inputs import list_overtaken_writes
@@ -30,7 +31,7 @@ class UnsetColumn(NamedTuple):
     work_index: int
     write_index: int
     column: str
-    placeholders: tuple[Constant, ...]
+    placeholders: tuple[Constant, ...] | None
     is_status: bool
 
 
@@ -47,9 +48,13 @@ def map_unset_columns(slice_: Slice) -> dict[str, list[UnsetColumn]]:
     if not writes:
         return {}
     analysis = AccessAnalysis(slice_.operation, get_data_flow(slice_.operation), slice_.tables, {})
+    reads = (step for step in analysis.flow.steps if isinstance(step, Read))
+    marked_tables = {read.table for read in reads if read.bookkeeping}
     candidates: dict[str, list[UnsetColumn]] = {}
     for work_index, cells in _iter_used_cells(slice_, analysis):
-        sent = analysis.collect_cells(get_expressions(analysis.flow.steps[work_index]))
+        work = analysis.flow.steps[work_index]
+        sent = analysis.collect_cells(get_expressions(work))
+        tested = analysis.collect_guards(work)[0] | analysis.collect_tests(work)[0]
         for other, write in writes:
             if other is slice_.operation and write.index == work_index:
                 continue
@@ -57,7 +62,9 @@ def map_unset_columns(slice_: Slice) -> dict[str, list[UnsetColumn]]:
             inserted = (EXISTENCE, *write.values) if isinstance(write, Insert) else ()
             used = {cell.column for cell in cells if cell.table == table}
             for column in sorted(used.intersection((*inserted, *get_updates(write)))):
-                placeholders = _list_placeholders(slice_, write, column)
+                is_input = any(cell.column == column for cell in sent | tested)
+                is_input &= write.table not in marked_tables
+                placeholders = _list_placeholders(slice_, write, column, is_input)
                 value = simplify_expression(other, get_updates(write).get(column, NULL), {})
                 is_status = isinstance(value, Constant) and any(e.column == column for e in sent)
                 candidate = UnsetColumn(work_index, write.index, column, placeholders, is_status)
@@ -77,11 +84,19 @@ def _iter_used_cells(slice_: Slice, analysis: AccessAnalysis) -> Iterator[tuple[
         yield step.index, cells
 
 
-def _list_placeholders(slice_: Slice, write: Write, column: str) -> tuple[Constant, ...]:
-    """Return `null` and the literals with which a row starts, if `write` can replace them."""
+def _list_placeholders(
+    slice_: Slice, write: Write, column: str, is_input: bool
+) -> tuple[Constant, ...] | None:
+    """Return `null` and the literals with which a row starts, if `write` can replace them.
+
+    Return `None` if a row can start with any value, and the work tests or sends it: `is_input`.
+    """
+    table = slice_.tables[write.table]
     if column not in get_updates(write):
         return ()
-    declared = map(Constant, slice_.tables[write.table].initial_values.get(column, ()))
+    if is_input and table.initial != "absent" and column not in table.initial_values:
+        return None
+    declared = map(Constant, table.initial_values.get(column, ()))
     inserted = (
         simplify_expression(operation, step.values.get(column, NULL), {})
         for operation in (slice_.operation, *slice_.peers)

@@ -4,8 +4,8 @@ A proof is checked again in each variant, for the choice that its baseline lacks
 
 - with the tested members of each call's result as fields, also for idempotency: take another
   result, which needs other work.
-- without `retention`, for initial rows and in a slice with a poller or a continuation: let the row
-  expire before its work.
+- without `retention`, also for idempotency, for initial rows and in a slice with a poller or a
+  continuation: let the row expire before its work.
 - with each poller preferred to another that selects the same rows: give the row to the poller that
   has less work.
 - without the `abandoned` marks of continuations, if that adds a complete total: end every execution
@@ -73,11 +73,11 @@ def iter_variants(slice_: Slice) -> Iterator[Variant]:
     if variant := _fix_call_results(slice_):
         yield variant
         slice_ = variant.slice
-    if slice_.goal.property != "recoverability":
-        return
     if variant := _remove_retention(slice_):
         yield variant
         slice_ = variant.slice
+    if slice_.goal.property != "recoverability":
+        return
     yield from _iter_poller_priorities(slice_)
     if variant := _remove_abandonment(slice_):
         yield variant

@@ -69,8 +69,7 @@ def _list_contender_fields(profile: ServiceProfile, name: str, update: Update) -
     flow, identity = profile.get_data_flow(name), profile.service.operations[name].input.identity
     columns, fields = profile.service.tables[update.table].columns, flow.collect_fields(update.key)
     sets_status = any(
-        isinstance(flow.resolve_binding(value), Constant)
-        and columns[column].kind in ("list", "bool")
+        isinstance(flow.resolve_binding(value), Constant) and columns[column].can_be_status
         for column, value in update.assignments.items()
     )
     is_part = sets_status and fields and fields <= set(identity)

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.footprints import is_send
 from retrycheck.analysis.reachability import decide_condition
 from retrycheck.lints.declarations import settle_by_flow
 from retrycheck.lints.questions.effects import iter_effects
@@ -51,15 +52,24 @@ def _iter_expiries(relations: Relations, name: str, table: str) -> Iterator[tupl
     flow, poll = profile.get_data_flow(name), profile.service.operations[name].poll
     conditions = [getattr(item, "where", None) for item in (poll, *flow.steps)]
     nodes = flow.tested_expressions.union(flow.iter_nodes(filter(None, conditions)))
-    if Expired() in nodes and not _has_sent_effect(relations, name):
+    if Expired() in nodes and not _has_sent_effect(relations, name, table):
         for step in (step for step in flow.steps if get_step_target(step) == table):
             for column, value in get_assignments(step).items():
                 if RowColumn(column) in nodes:
                     yield column, flow.resolve_binding(value)
 
 
-def _has_sent_effect(relations: Relations, name: str) -> bool:
-    steps = (step for step in get_flow(relations, name).steps if isinstance(step, Call | Publish))
+def _has_sent_effect(relations: Relations, name: str, table: str) -> bool:
+    """A call of an external undoes work only if it says so, or if `table` decides it."""
+    flow = get_flow(relations, name)
+    steps = (
+        step
+        for step in flow.steps
+        if isinstance(step, Call | Publish)
+        if is_send(step)
+        or step.compensates
+        or table in map(get_step_target, flow.list_dependencies(step))
+    )
     return any(iter_effects(relations, name, steps))
 
 

@@ -8,15 +8,16 @@ tables by a message.
 
 1. After one other input has written that table, it does one of these:
    - It writes a row that the other input inserted, or moves a column that the other input changed
-     to a third value. That column has a list type, or is an integer that the operation compares
-     with a field by `==` or `!=`, such as a version.
+     to a third value. That column has a list type, is a string that gets literals, or is an
+     integer that the operation compares with a field by `==` or `!=`, such as a version.
    - It does work that it does not do first, and the other input has inserted a row into a table
      that this operation reads, updates or deletes from, has changed a tested column that this input
      does not write (for a call or a publish, also a `bool` or `int` column that it writes), or has
      deleted a row of a table that this operation only reads. This does not apply if only the other
      operation publishes the message, once that write has committed.
 2. Running first, it returns, and never *handles* being early: by `abandoned`, by `rejected` (unless
-   a subscriber or a compensation that calls it then only returns), by a write to that table or to
+   a subscriber or a compensation that calls it then only returns) after a test of a table
+   that the other writes, by a write to that table or to
    one that the other operation reads (apart from a shared inbox, and from an update of columns that
    no peer names), or by a step that it does not execute after the other input.
 
@@ -32,7 +33,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from retrycheck.analysis.continuations import find_continuations, map_effect_times
+from retrycheck.analysis.data_flows import get_data_flow
 from retrycheck.analysis.footprints import compute_footprint
+from retrycheck.analysis.statuses import list_column_values
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     Binary,
@@ -55,6 +58,7 @@ from retrycheck.model.steps import (
     Update,
     Write,
     get_expressions,
+    get_step_target,
     iter_steps,
     map_steps,
 )
@@ -105,7 +109,10 @@ def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTabl
         s.table for s in own.steps if isinstance(s, Read | PrefixRead | Update | Delete)
     }
     handling_steps = {
-        s.index for s in own.steps if isinstance(s, Return) and is_handling_return(slice_, s)
+        step.index
+        for step in own.steps
+        if isinstance(step, Return) and is_handling_return(slice_, step)
+        if not _is_unrelated_exit(operation, step, {write.table for write in uses.writes})
     } | {
         step.index
         for step in own.writes
@@ -147,6 +154,17 @@ def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTabl
         if any(table[1:]) or (name in written_tables and Insert in map(type, writes)):
             tables[name] = table
     return tables
+
+
+def _is_unrelated_exit(operation: Operation, step: Return, tables: set[str]) -> bool:
+    """Tell whether conditions decide `step`, and none of them depends on one of `tables`."""
+    flow = get_data_flow(operation)
+    handlers = (getattr(each, "on_error", None) or () for each in flow.steps)
+    return (
+        bool(flow.list_conditions(step))
+        and tables.isdisjoint(map(get_step_target, flow.list_dependencies(step)))
+        and not any(step in iter_steps(handler) for handler in handlers)
+    )
 
 
 def _can_overtake(slice_: Slice, other: Operation) -> bool:
@@ -269,7 +287,7 @@ def _precedes_message(slice_: Slice, publisher: Operation, write: Write) -> bool
 
 
 def _list_status_columns(slice_: Slice, table: str, writes: list[Write]) -> tuple[str, ...]:
-    """Return the columns that `writes` update and that have a list type, or are a version.
+    """Return the columns that `writes` update and that are a status or a version.
 
     A version is an integer that the operation compares with a field by `==` or `!=`.
     """
@@ -286,10 +304,13 @@ def _list_status_columns(slice_: Slice, table: str, writes: list[Write]) -> tupl
         for node in nodes
         if isinstance(node, RowColumn | BindingMember)
     }
+    operations, declaration = (slice_.operation, *slice_.peers), slice_.tables[table]
     return tuple(
         name
-        for name, type_ in slice_.tables[table].columns.items()
-        if type_.kind == "list" or (type_.kind == "int" and name in versions)
+        for name, type_ in declaration.columns.items()
+        if type_.kind == "list"
+        or (type_.kind == "int" and name in versions)
+        or (type_.kind == "string" and list_column_values(operations, table, declaration, name))
         if any(name in get_updates(step) for step in writes)
     )
 

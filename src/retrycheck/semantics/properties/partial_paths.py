@@ -108,13 +108,10 @@ def list_conditions(operation: Operation) -> list[Expression]:
     return [simplify_expression(operation, s.condition, {}) for s in steps if isinstance(s, If)]
 
 
-def iter_valuations(
+def map_domains(
     conditions: Iterable[Expression], is_selected: Callable[[Expression], bool]
-) -> Iterator[Valuation]:
-    """Yield the combinations of values that `conditions` distinguish for the selected variables.
-
-    A variable that would exceed `_MAX_VALUATION_COUNT` stays unknown.
-    """
+) -> dict[Expression, list[Expression]]:
+    """Return the values that `conditions` distinguish for each selected variable."""
     domains: dict[Expression, dict[Expression, None]] = {}
     for node in iter_nodes(Unary("not", condition) for condition in conditions):
         if isinstance(node, Unary) and node.operator == "not":
@@ -125,10 +122,23 @@ def iter_valuations(
                     domains[variable] = dict.fromkeys((TRUE, FALSE))
                 elif node.operator in ("==", "!=") and isinstance(other, Constant):
                     domains.setdefault(variable, {_OTHER_VALUE: None})[other] = None
+    return {
+        variable: list(domain)
+        for variable, domain in domains.items()
+        if not isinstance(variable, Constant | Unary | Binary) and is_selected(variable)
+    }
+
+
+def iter_valuations(
+    conditions: Iterable[Expression], is_selected: Callable[[Expression], bool]
+) -> Iterator[Valuation]:
+    """Yield the combinations of the values of `map_domains`.
+
+    A variable that would exceed `_MAX_VALUATION_COUNT` stays unknown, which must give no proof.
+    """
     selected, valuation_count = {}, 1
-    for variable, domain in domains.items():
-        is_variable = not isinstance(variable, Constant | Unary | Binary) and is_selected(variable)
-        if is_variable and valuation_count * len(domain) <= _MAX_VALUATION_COUNT:
+    for variable, domain in map_domains(conditions, is_selected).items():
+        if valuation_count * len(domain) <= _MAX_VALUATION_COUNT:
             selected[variable] = domain
             valuation_count *= len(domain)
     return (dict(zip(selected, values, strict=True)) for values in product(*selected.values()))

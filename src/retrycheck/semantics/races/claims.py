@@ -13,7 +13,7 @@ deletes, or inserts under a unique key, and else a `stale-read`. This work does 
 - the only work before that write, if it is a `by_key` call without `values` or `retention` whose
   key has only literals and parts of that row's key, and no peer writes the table;
 - work that is undone: a step that runs only if that write missed, conflicted or aborted
-  `compensates` it, or has its target.
+  `compensates` it, or has its target. Without that mark, `race_variants.py` withholds the proof.
 """
 
 from collections.abc import Callable, Sequence
@@ -69,7 +69,7 @@ def map_unclaimed_work(
             if not _is_replaceable(step, write, is_volatile(step.index))
             if not _is_keyed_by_row(slice_, step, write, all_work)
         ]
-        reactions = _find_reactions(operation, write, transaction) if earlier else set()
+        reactions = find_reactions(operation, write, transaction) if earlier else set()
         undoing = [step for step in all_work if step.index in reactions]
         if remaining := tuple(step for step in earlier if not _is_undone(step, undoing)):
             unclaimed[write.index] = remaining
@@ -119,9 +119,7 @@ def _is_keyed_by_row(
     return has_row_key and is_alone and is_kept
 
 
-def _find_reactions(
-    operation: Operation, write: Write, transaction: Transaction | None
-) -> set[int]:
+def find_reactions(operation: Operation, write: Write, transaction: Transaction | None) -> set[int]:
     """Return the steps that run only if another input has made `write` miss, conflict or abort."""
     indexes = set[int]()
     if write.where is not None or isinstance(write, Insert | Delete):

@@ -1,5 +1,4 @@
 # The callee returns `declined` from the row that stores the outcome, and its caller ships without testing that.
-# expected failure: a failed outcome is not followed through a row
 # expect orders.place/recoverability: not_proven
 externals:
   psp: {idempotency: by_key, once_per: order_id, outcomes: [ok, declined], failed_outcomes: declined}

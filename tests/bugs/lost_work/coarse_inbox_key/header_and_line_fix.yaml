@@ -23,6 +23,7 @@ services:
           - insert: headers
             key: input.order_id
             values: {total: input.total}
+            bookkeeping: true
             on_conflict: ignore
           - insert: lines
             key: [input.order_id, input.line_id]

@@ -6,7 +6,7 @@ topics:
     fields: {parcel_id: string}
     identity: parcel_id
   pack_events:
-    fields: {event_id: string, order_id: string, parcel_id: string}
+    fields: {event_id: string, order_id: string, parcel_id: unique}
     identity: [event_id]
 services:
   shop:

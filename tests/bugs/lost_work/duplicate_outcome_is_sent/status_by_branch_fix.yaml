@@ -24,7 +24,7 @@ services:
           fields: {order_id: string}
           identity: order_id
         steps:
-        - {call: psp, key: input.order_id, as: charge}
+        - {call: psp, key: input.order_id, as: charge, reconciles: true}
         - {lookup: psp, key: input.order_id, as: stored}
         - if: stored.outcome == ok
           then:

@@ -13,13 +13,13 @@ services:
         subscribe: orders
         steps:
           - transaction:
-              - {insert: customers, key: input.customer_id, values: {source: invoice}, on_conflict: ignore}
+              - {insert: customers, key: input.customer_id, values: {source: invoice}, on_conflict: ignore, bookkeeping: true}
               - {insert: invoices, key: input.order_id, on_conflict: ignore}
       ship:
         subscribe: orders
         steps:
           - transaction:
-              - {insert: customers, key: input.customer_id, values: {source: ship}, on_conflict: ignore}
+              - {insert: customers, key: input.customer_id, values: {source: ship}, on_conflict: ignore, bookkeeping: true}
               - {insert: shipments, key: input.order_id, on_conflict: ignore}
 runtime:
   operations:

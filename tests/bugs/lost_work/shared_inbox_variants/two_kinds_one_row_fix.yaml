@@ -1,7 +1,7 @@
 # The kind is part of the key.
 # expect shop.book/recoverability: proven
 topics:
-  events: {fields: {event_id: string, order_id: string, kind: [paid, refunded]}, identity: event_id}
+  events: {fields: {event_id: {namespace: messages}, order_id: string, kind: [paid, refunded]}, identity: event_id}
 services:
   shop:
     tables:

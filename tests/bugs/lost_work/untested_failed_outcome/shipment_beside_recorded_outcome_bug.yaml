@@ -1,5 +1,4 @@
 # Only the payment's row depends on the outcome of the charge, so a declined order is shipped.
-# expected failure: any work that depends on a failed outcome counts as its test
 # expect orders.place/recoverability: not_proven
 externals:
   psp: {idempotency: by_key, once_per: order_id, outcomes: [ok, declined], failed_outcomes: declined}

@@ -1,5 +1,4 @@
 # The message carries the outcome of the charge, but the subscriber ships without testing it.
-# expected failure: sending a failed outcome counts as testing it
 # expect billing.charge/recoverability: not_proven
 topics:
   results: {fields: {order_id: string, outcome: [ok, declined]}, identity: order_id}

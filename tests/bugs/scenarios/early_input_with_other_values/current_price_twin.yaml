@@ -17,7 +17,7 @@ services:
       bill:
         subscribe: releases
         steps:
-          - {read: orders, key: input.order_id, as: order}
+          - {read: orders, key: input.order_id, as: order, bookkeeping: true}
           - {call: psp, key: input.order_id, values: {total: order.total}}
 runtime:
   operations:
