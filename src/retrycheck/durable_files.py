@@ -9,14 +9,20 @@ from typing import IO
 
 
 @contextlib.contextmanager
-def replace_file(path: Path) -> Iterator[IO[bytes]]:
-    """Yield a file, readable only by its owner, that replaces `path` if the block succeeds."""
+def replace_file(path: Path, must_be_new: bool = False) -> Iterator[IO[bytes]]:
+    """Yield a file, readable only by its owner, that replaces `path` if the block succeeds.
+
+    With `must_be_new`, raise `FileExistsError` if `path` exists at the end of the block.
+    """
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     try:
         with os.fdopen(descriptor, "wb") as file:
             yield file
             file.flush()
             os.fsync(descriptor)
+        if must_be_new:
+            # Not every file system has hard links.
+            path.touch(mode=0o600, exist_ok=False)
         os.replace(temporary_name, path)
     finally:
         Path(temporary_name).unlink(missing_ok=True)

@@ -9,6 +9,7 @@ from pathlib import Path
 from tests.promises.checker import check_history
 from tests.promises.faults import WORKER_COUNT
 from tests.promises.load import LoadSettings, generate_load
+from tests.promises.violations import Promise, Violation
 from tests.support.cluster import LocalCluster
 
 SEARCH_BOUNDS = {"inputs": 3, "concurrency": 2, "retries": 1, "redeliveries": 1}
@@ -43,6 +44,14 @@ def start_cluster(prelude, store):
                 print(f"--- {path.name}", *(x for x in lines if " a run" not in x), sep="\n")
 
 
+def list_repairs(cluster):
+    """No campaign damages the store. The metric of a server does not outlast its restart."""
+    paths = cluster.data_directory.glob("logs/server-*")
+    lines = (line for path in paths for line in path.read_text(errors="replace").splitlines())
+    promise = Promise.INTACT_STORE_NEEDS_NO_REPAIR
+    return [Violation(promise, line) for line in lines if "restored_row_count" in line]
+
+
 def record_and_check(
     tmp_path, run_scenario, prelude="", store="sqlite", has_single_faults=False, **settings
 ):
@@ -55,6 +64,8 @@ def record_and_check(
         defaults["scenario_token"] = cluster.create_token("scenario")
         load = LoadSettings(cluster.urls, tokens, **defaults | settings)
         asyncio.run(generate_load(load, history_path, functools.partial(run_scenario, cluster)))
+        repairs = list_repairs(cluster)
     result = check_history(history_path, job_count=2, has_single_faults=has_single_faults)
+    result.violations.extend(repairs)
     print(dict(result.counts), result.format_violations(), sep="\n")
     return result

@@ -58,17 +58,11 @@ async def record_execution(self, execution):
 
 Coordinator._execute_run = record_execution
 """
+# The acknowledgement log can restore the overwritten run before any client has read it.
 MISSING_FENCING_CHECK = f"""{LATE_WRITE}
 from retrycheck.service.storage import leases
-from retrycheck.service.storage.acknowledgements import merging
 
 leases._IS_LEASED = "id = ? AND ? IS NOT NULL AND ? IS NOT NULL"
-
-# The acknowledgement log could restore the overwritten run before any client has read it.
-async def skip_repair(*arguments):
-    return 0
-
-merging.repair_rows = skip_repair
 """
 CACHE_KEY_WITHOUT_FACTS = """
 from retrycheck.premises.checks import Check
@@ -143,11 +137,10 @@ async def edit_cached_model(_, load):
     ("bug", "trigger_bug", "promise"),
     [
         (EARLY_ACKNOWLEDGEMENT, crash_before_write, Promise.RUN_IS_SAVED),
-        (MISSING_FENCING_CHECK, pause_run_owner, Promise.FINISHED_RUN_NEVER_CHANGES),
         (CACHE_KEY_WITHOUT_FACTS, remove_cached_facts, Promise.PROOF_RESTS_ON_DECLARED_FACTS),
         (CACHE_KEY_WITHOUT_DEFINITIONS, edit_cached_model, Promise.VERDICT_EQUALS_THE_REFERENCE),
     ],
-    ids=["early acknowledgement", "missing fencing", "key without facts", "key without model"],
+    ids=["early acknowledgement", "key without facts", "key without model"],
 )
 def test_seeded_bug_is_detected(tmp_path, bug, trigger_bug, promise):
     affected_run_ids = []
@@ -159,6 +152,20 @@ def test_seeded_bug_is_detected(tmp_path, bug, trigger_bug, promise):
 
     messages = [message for violated, message in result.violations if violated == promise]
     assert any(run_id in message for run_id in affected_run_ids for message in messages)
+
+
+def test_missing_fencing_check_is_detected_with_or_without_a_repair(tmp_path):
+    async def run_scenario(cluster, load):
+        run_ids.extend(await pause_run_owner(cluster, load))
+
+    run_ids = []
+    result = record_and_check(tmp_path, run_scenario, MISSING_FENCING_CHECK, series_rate=1.5)
+
+    assert any(
+        promise == Promise.INTACT_STORE_NEEDS_NO_REPAIR
+        or (promise == Promise.FINISHED_RUN_NEVER_CHANGES and run_ids[0] in message)
+        for promise, message in result.violations
+    )
 
 
 def test_takeover_from_a_paused_server_breaks_no_promise_without_the_bug(tmp_path):

@@ -60,6 +60,8 @@ class Promise(enum.StrEnum):
     POLICY_IS_ENFORCED = enum.auto()
     # A token works from its creation until one second after its revocation, and never again.
     TOKEN_IS_SAVED = enum.auto()
+    # No log restores a row to a store that has lost none. A repair would hide the faulty write.
+    INTACT_STORE_NEEDS_NO_REPAIR = enum.auto()
 
 
 class Violation(NamedTuple):

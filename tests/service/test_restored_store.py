@@ -8,10 +8,11 @@ import pytest
 
 from retrycheck.service.storage.acknowledgements.merging import repair_rows
 from retrycheck.service.storage.backup import iter_tables, read_identities, restore_backup
+from retrycheck.service.storage.transactions import StoreUnavailableError
 from tests.service.test_projects import Project, create_linked_component
 from tests.support.api import Api
 from tests.support.cluster import kill_process_tree, wait_until
-from tests.support.stores import Store
+from tests.support.stores import LoggedStore, Store
 
 MODEL = create_linked_component("billing").encode()
 DATA_TABLES = (
@@ -80,5 +81,17 @@ def test_repair_that_began_before_a_restore_adds_no_discarded_row(deployment, tm
         blobs = {"blobs": next(rows for table, rows in iter_tables(file) if table == "blobs")}
     return_to_backup(deployment, tmp_path / "earlier")
     with contextlib.closing(Store(deployment.store_url)) as store:
-        assert asyncio.run(repair_rows(store.database, blobs, set(), identity)) == 0
+        with pytest.raises(StoreUnavailableError, match="identity of the store has changed"):
+            asyncio.run(repair_rows(store.database, blobs, set(), identity))
         assert asyncio.run(repair_rows(store.database, blobs, set())) == len(blobs["blobs"])
+
+
+def test_repair_beside_a_damaged_identity_is_repeated(tmp_path):
+    with contextlib.closing(LoggedStore(f"sqlite:{tmp_path / 'store'}").run_maintenance()) as store:
+        run_id = store.finish_run([b"report"])
+        with contextlib.closing(Store(store.url)) as other:
+            other.query("DELETE FROM blobs")
+            other.query("UPDATE store_identities SET id = 'damaged'")
+        with pytest.raises(StoreUnavailableError, match="identity"):
+            asyncio.run(store.log.scrub_store(is_forced=True))
+        assert store.run_maintenance().read_report(run_id) == b"report"

@@ -17,7 +17,7 @@ from tests.support.api import Api
 from tests.support.cluster import get_metric, kill_process_tree, wait_until
 from tests.support.nodes import Deployment
 from tests.support.postgres import PostgresServer
-from tests.support.replicated_store import ReplicatedStore, run_query
+from tests.support.replicated_store import ReplicatedStore, run_query, signal_process_tree
 from tests.support.stores import Store
 
 # In a large store, the next scrub can be an hour away.
@@ -25,19 +25,21 @@ DELAY_SCRUBS = """
 from retrycheck.service.storage.acknowledgements import keeper
 keeper._MIN_SCRUB_PAUSE_SECONDS = 3600.0
 """
+# As if the server had written 10,000 runs since.
+FORGET_RUNS = """
+from retrycheck.service.storage.acknowledgements.memory import RowMemory
+list_entries = RowMemory.list_entries
+RowMemory.list_entries = lambda self, name, keys: list_entries(self, name, keys) * (name != "runs")
+"""
 # As if each server had its own machine, and the timeout of a wait for another had passed.
 HIDE_OTHER_LOGS = """
 from retrycheck.service.storage.acknowledgements import instances
-instances.open_other_directory = lambda keeper: None
+instances.open_other_directory = lambda *_: None
 instances.RESTART_WAIT_SECONDS = 0.0
 """
 FILES = {"model.yaml": create_linked_component("orders").encode()}
 BODY = {"files": {"model.yaml": FILES["model.yaml"].decode()}, "labels": {"team": "a"}}
 HEADERS = {"Idempotency-Key": "key"}
-
-
-class StaleHeadError(Exception):
-    pass
 
 
 class RetryingApi(Api):
@@ -88,6 +90,17 @@ def test_versions_that_an_accepted_loss_skips_cause_only_one_scrub(apis, store):
     assert store.query("SELECT damage_mark FROM store_identities") == marks
 
 
+def test_run_that_a_stale_page_shows_as_unfinished_gets_no_second_report(deployment, store):
+    server = deployment.start_server(prelude=DELAY_SCRUBS + FORGET_RUNS)
+    wait_until(lambda: get_metric(server.url, "retrycheck_log_complete"))
+    api = RetryingApi(server.url, deployment.token)
+    api.get_report(api.submit(FILES)[1]["id"])
+    sql = "SELECT finished_at FROM runs WHERE finished_at IS NOT NULL"
+    first_end = store.query(sql)
+    store.query("UPDATE runs SET state = 'queued', finished_at = NULL")
+    assert wait_until(lambda: store.query(sql)) == first_end
+
+
 def hide_run(api, store):
     """The repeated model is finished at its admission, so only the server of `api` writes it."""
     api.get_report(api.submit(FILES)[1]["id"])
@@ -129,9 +142,9 @@ class Rollback:
     def __init__(self, deployment, tmp_path, save_store, is_on_one_machine, is_first_paused=False):
         self._deployment, self._tmp_path = deployment, tmp_path
         self._prelude = "" if is_on_one_machine else HIDE_OTHER_LOGS
-        self._token = deployment.create_token("orders", "--scope=publish:*/*")
+        self.token = deployment.create_token("orders", "--scope=publish:*/*")
         self.first, self.second = (self.start_server(name) for name in "ab")
-        project = Project(Api(self.second.url, self._token), "shop")
+        project = Project(Api(self.second.url, self.token), "shop")
         assert publish_commit(project, "a", 1) is None
         checkpoint_path = next((tmp_path / "a").glob("*.checkpoint"))
         wait_until(lambda: f":{self.second.port}".encode() in checkpoint_path.read_bytes())
@@ -141,7 +154,7 @@ class Rollback:
             kill_process_tree(self.first.process.pid)
         save_store()
         assert (
-            publish_commit(Project(RetryingApi(self.second.url, self._token), "shop"), "b", 2)
+            publish_commit(Project(RetryingApi(self.second.url, self.token), "shop"), "b", 2)
             is None
         )
         kill_process_tree(self.second.process.pid)
@@ -152,7 +165,7 @@ class Rollback:
 
     def get_version(self):
         wait_until(self.first.has_started)
-        return Project(RetryingApi(self.first.url, self._token), "shop").get_status()["version"]
+        return Project(RetryingApi(self.first.url, self.token), "shop").get_status()["version"]
 
     def verify_wait_for_second_server(self):
         self.start_server("a", predecessor=self.first, should_wait=False)
@@ -210,9 +223,10 @@ def test_server_starts_without_a_dead_one_on_the_same_store(deployment, tmp_path
 @contextlib.contextmanager
 def restart_postgres(tmp_path, is_set_back, is_first_paused=False):
     def save_store():
-        postgres.kill()
+        pid = int((data_path / "postmaster.pid").read_text().split()[0])
+        signal_process_tree(pid, signal.SIGSTOP)
         shutil.copytree(data_path, tmp_path / "old")
-        postgres.start()
+        signal_process_tree(pid, signal.SIGCONT)
 
     with PostgresServer() as postgres, Deployment(postgres.get_url(), tmp_path) as deployment:
         data_path = Path(postgres.query("SHOW data_directory")[0][0])
@@ -228,12 +242,20 @@ def restart_postgres(tmp_path, is_set_back, is_first_paused=False):
         yield rollback
 
 
-@pytest.mark.xfail(strict=True, raises=StaleHeadError, reason="only the dead server can tell")
 def test_snapshot_of_postgres_is_not_served_by_a_server_that_was_cut_off(tmp_path):
     with restart_postgres(tmp_path, is_set_back=True, is_first_paused=True) as rollback:
         rollback.first.process.send_signal(signal.SIGCONT)
-        if rollback.get_version() != 2:
-            raise StaleHeadError
+        path = "/v1/projects/{project}"
+        api = Api(rollback.first.url, rollback.token)
+
+        def read_loss():
+            status, reply = api.call("GET", path, project="shop")
+            assert status == 503
+            return reply["code"] == "data_lost" and reply["message"]
+
+        assert f":{rollback.second.port}" in wait_until(read_loss)
+        rollback.start_server("b", predecessor=rollback.second)
+        assert rollback.get_version() == 2
 
 
 @pytest.mark.parametrize("is_set_back", [True, False])

@@ -23,9 +23,8 @@ from retrycheck.cli.projects import create_name_parser
 from retrycheck.durable_files import replace_file
 from retrycheck.service.local_cluster.directory import DataDirectory
 from retrycheck.service.storage import backup, policies, results, runs, servers, tokens
-from retrycheck.service.storage.acknowledgements import counts, merging
+from retrycheck.service.storage.acknowledgements import commands, counts, merging
 from retrycheck.service.storage.acknowledgements.directory import get_default_path
-from retrycheck.service.storage.acknowledgements.log import AcknowledgementLog
 from retrycheck.service.storage.database import TRANSACTION_TIMEOUT_SECONDS, Database
 from retrycheck.service.storage.migrations import (
     LOG_SCHEMA_VERSION,
@@ -44,8 +43,6 @@ from retrycheck.service.storage.urls import SQLITE_PREFIX, open_database
 
 _MAX_SUBMITTER_LENGTH = 100
 _MAX_TOKEN_DAYS = 36_500
-_SERVER_WAIT_SECONDS = 10.0
-_SERVER_POLL_SECONDS = 0.05
 
 _Action = Callable[[Database, argparse.Namespace], Awaitable[None]]
 
@@ -119,7 +116,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     restore.add_argument(
         "--discard-later-writes",
         action="store_true",
-        help="return to the time of the backup; by default the servers add the later writes",
+        help="return to the time of the backup, or make an independent copy; by default the "
+        "store waits for the servers' logs, which add the later writes",
     )
     add_action("accept-loss", _accept_loss, "continue without the writes that the store has lost")
 
@@ -139,7 +137,7 @@ async def _run_action(arguments: argparse.Namespace) -> None:
     timeout_seconds = None if is_long else TRANSACTION_TIMEOUT_SECONDS
     with contextlib.closing(open_database(url, timeout_seconds=timeout_seconds)) as database:
         # A repair before a restore would leave the store with runs.
-        if not is_long:
+        if not is_long and arguments.action not in (_print_status, _list_tokens):
             await _attach_log(database, arguments)
         await arguments.action(database, arguments)
 
@@ -156,29 +154,14 @@ async def _attach_log(database: Database, arguments: argparse.Namespace) -> None
         if await database.run(Mode.WRITE, create_missing_schema) < LOG_SCHEMA_VERSION:
             return
     writer = f"`admin` on {socket.gethostname()}"
-    log = AcknowledgementLog(database, _get_log_path(arguments), writer, is_required=False)
+    log = commands.CommandLog(database, _get_log_path(arguments), writer)
     with contextlib.suppress(DataLossError):
         await log.synchronize()
 
 
 async def _wait_for_servers(database: Database) -> None:
-    """If a failover can lose the last commit, wait until the log of a server has its rows."""
-    if database.guard is None:
-        return
-    first = state = await database.run(Mode.READ, counts.read_state)
-    end_time = time.monotonic() + _SERVER_WAIT_SECONDS
-    while server_ids := [
-        i for i, k in state.keepers.items() if k.timeline and i in state.server_ids
-    ]:
-        # The check that was running may have read the tokens before the commit.
-        counts_before = {i: keeper.check_count for i, keeper in first.keepers.items()}
-        if any(state.keepers[i].check_count >= counts_before.get(i, 0) + 2 for i in server_ids):
-            return
-        if time.monotonic() > end_time:
-            print("warning: no server has copied this change into its log", file=sys.stderr)
-            return
-        await asyncio.sleep(_SERVER_POLL_SECONDS)
-        state = await database.run(Mode.READ, counts.read_state)
+    if isinstance(log := database.guard, commands.CommandLog) and not await log.wait_for_server():
+        print("warning: no server has copied this change into its log", file=sys.stderr)
 
 
 def _get_store_url(arguments: argparse.Namespace) -> str:
@@ -221,9 +204,14 @@ async def _print_status(database: Database, arguments: argparse.Namespace) -> No
         print(f"{count} runs {state}")
     for server in await run(Mode.READ, servers.list_identities):
         print(f"server {server.name}, checker version {server.checker_version}")
-    if database.guard is not None:
-        for loss in (await run(Mode.READ, counts.read_state)).list_possible_losses():
-            print(f"lost: {loss}")
+    for loss in await _list_losses(database, arguments):
+        print(f"lost: {loss}")
+
+
+async def _list_losses(database: Database, arguments: argparse.Namespace) -> list[str]:
+    if await database.run(Mode.READ, get_schema_version) < LOG_SCHEMA_VERSION:
+        return []
+    return await commands.list_losses(database, _get_log_path(arguments))
 
 
 async def _accept_loss(database: Database, _: argparse.Namespace) -> None:
@@ -250,7 +238,10 @@ async def _create_token(database: Database, arguments: argparse.Namespace) -> No
     print(token)
 
 
-async def _list_tokens(database: Database, _: argparse.Namespace) -> None:
+async def _list_tokens(database: Database, arguments: argparse.Namespace) -> None:
+    if losses := await _list_losses(database, arguments):
+        message = f"the store may lack tokens or revocations, since it awaits {losses[0]}"
+        raise CommandError(message, ExitCode.SERVICE_FAILED)
     has_scopes = await database.run(Mode.READ, tokens.has_scope_columns)
     for token in (await database.run(Mode.READ, tokens.list_tokens, has_scopes)).values():
         state = "revoked" if token.revoked_at else "expired" if token.is_expired else "valid"
@@ -293,7 +284,7 @@ async def _write_backup(database: Database, arguments: argparse.Namespace) -> No
         return backup.write_backup(transaction, file), state
 
     start_time = time.time()
-    with replace_file(arguments.file) as file:
+    with replace_file(arguments.file, must_be_new=True) as file:
         await _attach_log(database, arguments)
         row_count, state = await database.run(Mode.SNAPSHOT, write_snapshot)
     print(f"wrote {row_count:,} rows to {arguments.file}")
@@ -308,7 +299,7 @@ async def _find_store_to_repair(database: Database, file: IO[bytes]) -> counts.S
     with contextlib.suppress(StoreError):
         if await database.run(Mode.READ, counts.has_runs):
             state = await database.run(Mode.READ, counts.read_state)
-            return state if merging.can_merge_backup(state, backup.read_identities(file)) else None
+            return state if await merging.can_merge_backup(database, state, file) else None
     return None
 
 

@@ -56,7 +56,9 @@ def create_application(
     @web.middleware
     async def report_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
-            handlers.check_started()
+            # A start can wait for lost data, which the metrics must show.
+            if request.match_info.route.name != "get_metrics":
+                handlers.check_started()
             with listener.track_request(request):
                 response = await handler(request)
         except Exception as error:

@@ -51,6 +51,8 @@ class DataDirectory:
         self.description_path = self.path / "cluster.json"
         self.environment_path = self.path / "env.sh"
         self.settings_path = self.path / "settings.json"
+        # A cluster that awaits `admin restore` has no `cluster.json` yet.
+        self.store_url_path = self.path / "store-url.json"
         self.log_directory = self.path / "logs"
         self._sqlite_path = self.path / "store.sqlite3"
         # The default of a server on that file, and that of a cluster on either store.
@@ -66,7 +68,8 @@ class DataDirectory:
                 fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
                 raise ConfigurationError(f"another cluster is running in {self.path}") from None
-            self.description_path.unlink(missing_ok=True)
+            for path in (self.description_path, self.store_url_path):
+                path.unlink(missing_ok=True)
             try:
                 yield
             finally:
@@ -86,13 +89,13 @@ class DataDirectory:
         return settings
 
     def find_store_url(self) -> str:
-        """A crash leaves `cluster.json` behind, and in a copy it names the original's store."""
+        """The URL's file outlasts its cluster, and in a copy it names the original's store."""
         if self.load_settings(None).store == "sqlite":
             return self.sqlite_url
-        description = _read_json(self.description_path, ClusterDescription)
-        if description is None or not self._is_locked():
+        url = _read_json(self.store_url_path, str)
+        if url is None or not self._is_locked():
             raise ConfigurationError(f"the PostgreSQL store in {self.path} is not running")
-        return description.store_url
+        return url
 
     def _is_locked(self) -> bool:
         with (self.path / "lock").open("a+") as lock_file:

@@ -28,7 +28,7 @@ from retrycheck.service.local_cluster.nodes import Node, NodeCommand
 from retrycheck.service.local_cluster.ports import HOST, reserve_port
 from retrycheck.service.replicated.local import LocalStore, prepare_local_store
 from retrycheck.service.signals import cancel_on_stop_signal
-from retrycheck.service.storage.acknowledgements.log import AcknowledgementLog
+from retrycheck.service.storage.acknowledgements.commands import CommandLog
 from retrycheck.service.storage.tokens import PUBLISH_PREFIX, insert_token
 from retrycheck.service.storage.transactions import Mode
 from retrycheck.service.storage.urls import STORE_VARIABLE, open_database
@@ -104,6 +104,7 @@ class _Supervisor:
             self._store = prepare_local_store(self._directory.path / "store", resources)
         self._store_url = self._store.url if self._store else self._directory.sqlite_url
         write_json(self._directory.settings_path, self._saved)
+        write_json(self._directory.store_url_path, self._store_url)
 
     async def start_cluster(self) -> None:
         if self._store is not None:
@@ -117,7 +118,7 @@ class _Supervisor:
         self._pending_step = ("the store does not commit", "server")
         with contextlib.closing(open_database(self._store_url)) as database:
             path = self._directory.acknowledgement_path
-            with contextlib.closing(AcknowledgementLog(database, path, "`cluster up`", False)):
+            with contextlib.closing(CommandLog(database, path, "`cluster up`")):
                 await database.run_until_available(
                     Mode.WRITE,
                     insert_token,

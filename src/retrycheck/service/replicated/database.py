@@ -1,7 +1,8 @@
 """The settings of a node's PostgreSQL, and the queries that the supervisor sends to it."""
 
 import asyncio
-import contextlib
+import logging
+from collections import Counter
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
@@ -58,6 +59,10 @@ _STATE_QUERY = f"""
             FROM pg_stat_wal_receiver)
 """
 
+# A failover or a lock can fail a step of the repair once or twice.
+_REPORTED_FAILURE_COUNT = 3
+_LOGGER = logging.getLogger(__name__)
+
 _Result = TypeVar("_Result")
 
 
@@ -105,6 +110,7 @@ class _ThreadedConnection:
         self._local_directory = local_directory
         self._connection: Connection | None = None
         self._executor = ThreadPoolExecutor(1)
+        self._last_error: psycopg.Error | None = None
 
     def close(self) -> None:
         self._executor.submit(self._disconnect)
@@ -116,11 +122,13 @@ class _ThreadedConnection:
             # PostgreSQL would log FATAL for the attempt.
             if self._connection is None and directory and directory.is_postgres_starting():
                 return None
-            with contextlib.suppress(psycopg.Error):
+            try:
                 self._connection = self._connection or psycopg.connect(
                     self._conninfo, autocommit=True, prepare_threshold=None
                 )
                 return function(self._connection)
+            except psycopg.Error as error:
+                self._last_error = error
             self._disconnect()
             return None
 
@@ -206,23 +214,40 @@ class TableRepairer(_ThreadedConnection):
             application_name=_REPAIR_APPLICATION,
             options=repairs.SESSION_OPTIONS,
             connect_timeout=_CONNECT_TIMEOUT_SECONDS,
+            # libpq would look for a client certificate in a home directory that systemd hides.
+            sslcertmode="disable",
         )
         super().__init__(conninfo, None)
+        self._failure_counts = Counter[str]()
 
     async def has_uncopied_table(self) -> bool | None:
-        return await self._run_in_thread(repairs.has_uncopied_table)
+        return await self._run_step("list", repairs.has_uncopied_table)
 
     async def find_tables_to_repair(self, max_table_bytes: int | None = None) -> set[str] | None:
-        return await self._run_in_thread(
-            lambda connection: repairs.find_tables_to_repair(connection, max_table_bytes)
+        return await self._run_step(
+            "verify", lambda connection: repairs.find_tables_to_repair(connection, max_table_bytes)
         )
 
     async def repair_tables(
         self, names: Collection[str], copy_oids: Collection[int], is_bootstrap: bool
     ) -> bool | None:
-        return await self._run_in_thread(
-            lambda connection: repairs.repair_tables(connection, names, copy_oids, is_bootstrap)
+        return await self._run_step(
+            "repair",
+            lambda connection: repairs.repair_tables(connection, names, copy_oids, is_bootstrap),
         )
+
+    async def _run_step(
+        self, verb: str, function: Callable[[Connection], _Result]
+    ) -> _Result | None:
+        """Log a failure that repeats, each time that its count has doubled."""
+        result = await self._run_in_thread(function)
+        count = self._failure_counts[verb] = (self._failure_counts[verb] + 1) * (result is None)
+        if (
+            count >= _REPORTED_FAILURE_COUNT
+            and (count - _REPORTED_FAILURE_COUNT + 1).bit_count() == 1
+        ):
+            _LOGGER.error("cannot %s the tables and their copies: %s", verb, self._last_error)
+        return result
 
 
 def _read_state(connection: Connection) -> DatabaseState:

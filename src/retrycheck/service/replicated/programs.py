@@ -2,6 +2,7 @@
 
 import importlib.util
 import os
+import platform
 import pwd
 import shutil
 import subprocess
@@ -98,6 +99,9 @@ class Programs:
 
 def _build_environment(variables: Mapping[str, str]) -> dict[str, str]:
     inherited = {name: os.environ[name] for name in _INHERITED_VARIABLES if name in os.environ}
+    if platform.machine() == "aarch64":
+        # etcd 3.4 exits there without it.
+        inherited["ETCD_UNSUPPORTED_ARCH"] = "arm64"
     return {**inherited, "LC_ALL": "C", "PYTHONUTF8": "1", **variables}
 
 

@@ -11,12 +11,12 @@ from typing import IO, Literal
 import msgspec
 import zstandard
 
-from retrycheck.service.storage.acknowledgements import counts
+from retrycheck.service.storage.acknowledgements import counts, identities
 from retrycheck.service.storage.acknowledgements.recording import Columns
 from retrycheck.service.storage.blobs import get_intact_frames, is_intact_frame
 from retrycheck.service.storage.migrations import MIGRATIONS, get_schema_version, migrate_schema
 from retrycheck.service.storage.reports import get_intact_pages, is_intact_page
-from retrycheck.service.storage.reservations import reserve_versions
+from retrycheck.service.storage.reservations import insert_ranks, map_ranks, reserve_versions
 from retrycheck.service.storage.run_index import index_all_runs
 from retrycheck.service.storage.transactions import Row, StoreError, Transaction
 
@@ -64,6 +64,9 @@ _RUN_INDEX_SCHEMA_VERSION = 5
 class _Header(msgspec.Struct, tag="retrycheck backup"):
     format: Literal[1]
     schema_version: int
+    # The servers whose logs can have later writes, and the rank of each checker version.
+    keepers: list[counts.Keeper] = []
+    ranks: dict[str, int] = {}
 
 
 class _Rows(msgspec.Struct, tag="rows"):
@@ -100,7 +103,7 @@ def _write_records(transaction: Transaction, file: IO[bytes]) -> int:
             content = msgspec.msgpack.encode(record)
             stream.write(len(content).to_bytes(_LENGTH_BYTES) + content)
 
-        write_record(_Header(1, schema_version))
+        write_record(_build_header(transaction, schema_version))
         row_count = 0
         for table in _EARLIER_TABLE_KEYS.get(schema_version, _TABLE_KEYS):
             for batch in _iter_batches(transaction, table):
@@ -110,10 +113,19 @@ def _write_records(transaction: Transaction, file: IO[bytes]) -> int:
     return row_count
 
 
+def _build_header(transaction: Transaction, schema_version: int) -> _Header:
+    if schema_version < _RUN_INDEX_SCHEMA_VERSION:
+        return _Header(1, schema_version)
+    keepers = counts.read_state(transaction).keepers.values()
+    intact = [k for k in keepers if list(map(type, k)) == list(k.__annotations__.values())]
+    return _Header(1, schema_version, intact, map_ranks(transaction))
+
+
 def restore_backup(transaction: Transaction, file: IO[bytes], is_reset: bool = False) -> int:
     """Add the rows of a backup to a store without runs and projects, and return their number.
 
-    With `is_reset`, the store gets a new identity, so that no log adds the later writes.
+    The store then awaits the logs that can have later writes. With `is_reset`, it gets a new
+    identity instead, so that no log adds them.
     """
     transaction.set_idle_timeout(0)
     # The file is read before the schema is locked, which a starting server would wait for.
@@ -128,24 +140,29 @@ def restore_backup(transaction: Transaction, file: IO[bytes], is_reset: bool = F
     for table in ("runs", "projects"):
         if table in tables and transaction.query(f"SELECT 1 FROM {table} LIMIT 1"):
             raise StoreError(f"the store already has {table}; restore into an empty store")
-    row_count, has_identity = 0, False
+    row_count, has_identity, header = 0, False, _read_header(file)
+    segment_rows: list[Columns] = []
     for batch in _iter_row_batches(file):
         has_identity |= batch.table == "store_identities"
         if batch.table == "log_segments":
+            segment_rows += _name_columns(batch)
             counts.merge_counts(transaction, map(convert_segment, _name_columns(batch)))
         elif batch.table != "blob_copies":
             _insert_rows(transaction, batch)
         row_count += len(batch.rows)
     schema_version = get_schema_version(transaction)
     if schema_version >= _RUN_INDEX_SCHEMA_VERSION:
+        transaction.query("DELETE FROM run_index")
         index_all_runs(transaction)
     if schema_version >= _RESERVATION_SCHEMA_VERSION:
+        insert_ranks(transaction, header.ranks)
         rows = transaction.query("SELECT checker_version FROM runs WHERE finished_at IS NULL")
         reserve_versions(transaction, (version for (version,) in rows))
     if is_reset:
-        for table in ("store_identities", "log_segments", "log_keepers"):
-            transaction.query(f"DELETE FROM {table}")
-        counts.insert_identity(transaction, None, is_reset)
+        identities.reset_identity(transaction)
+    elif keepers := header.keepers or _infer_keepers(segment_rows):
+        instance = counts.RESTORED_INSTANCE
+        counts.insert_keepers(transaction, (k._replace(store_instance=instance) for k in keepers))
     if schema_version not in _EARLIER_TABLE_KEYS and (is_reset or not has_identity):
         counts.add_unlogged_rows(transaction, "`admin restore`")
     return row_count
@@ -162,6 +179,34 @@ def read_identities(file: IO[bytes]) -> set[str]:
     """Return those of the store that the backup is of. One of an earlier release has none."""
     batch = next(_iter_row_batches(file), None)
     return {row[0] for row in batch.rows} if batch and batch.table == "store_identities" else set()
+
+
+def read_token_digests(file: IO[bytes]) -> list[bytes]:
+    """Return the first tokens of a backup of an earlier release, which starts with them."""
+    batch = next(_iter_row_batches(file), None)
+    return [row[0] for row in batch.rows] if batch and batch.table == "tokens" else []
+
+
+def _read_header(file: IO[bytes]) -> _Header:
+    file.seek(0)
+    if not isinstance(header := next(_iter_records(file), None), _Header):
+        raise StoreError(_INCOMPLETE_MESSAGE)
+    return header
+
+
+def _infer_keepers(segment_rows: list[Columns]) -> list[counts.Keeper]:
+    """0.2.0 names no servers. Take those that wrote since its previous backup, or else the last."""
+    logged = [
+        row
+        for row in sorted(segment_rows, key=lambda row: str(row["id"]).partition("-")[2])
+        if row["is_required"] and row["directory_id"] != counts.UNLOGGED_DIRECTORY
+    ]
+    recent = [row for row in logged if row["record_count"] > row["backed_up_count"]]
+    names = {
+        row["directory_id"]: str(row["writer"]).removeprefix("the server ")
+        for row in recent or logged[-1:]
+    }
+    return [counts.Keeper(key, key, name, "", 0, "", "", "") for key, name in names.items()]
 
 
 def convert_segment(row: Columns) -> counts.Segment:

@@ -13,7 +13,8 @@ import msgspec
 from retrycheck.client.names import get_component_prefix
 from retrycheck.schema.policy import Approval, Policy
 from retrycheck.schema.values import compute_digest
-from retrycheck.service.storage.acknowledgements.recording import record_keys, verify_keys
+from retrycheck.service.storage.acknowledgements.counts import get_skipped_version_count
+from retrycheck.service.storage.acknowledgements.recording import Columns, record_keys, verify_keys
 from retrycheck.service.storage.manifests import StoredFile
 from retrycheck.service.storage.transactions import DamagedDataError, StoreError, Transaction
 
@@ -49,12 +50,28 @@ def set_policy(transaction: Transaction, project: str, policy: Policy | None) ->
     verify_keys("projects", [project])
     if policy is None and not transaction.query("SELECT 1 FROM projects WHERE name = ?", project):
         raise StoreError(f"there is no project {project!r}")
-    column = None if policy is None else msgspec.json.encode(policy).decode()
+    return _write_policy(
+        transaction, project, None if policy is None else msgspec.json.encode(policy).decode()
+    )
+
+
+def restore_policies(transaction: Transaction, known_projects: Sequence[Columns]) -> None:
+    """An accepted loss gives up the heads of `known_projects`, but their policies need no file."""
+    transaction.lock_tables(["projects"])
+    for project in known_projects:
+        name, column = project["name"], project.get("policy")
+        stored = transaction.query("SELECT policy FROM projects WHERE name = ?", name) or [(None,)]
+        sql = "SELECT 1 FROM publications WHERE project = ? AND component = '' AND version > ?"
+        if stored != [(column,)] and not transaction.query(sql, name, project["version"]):
+            _write_policy(transaction, name, column)
+
+
+def _write_policy(transaction: Transaction, project: str, column: str | None) -> int:
     ((version,),) = transaction.query(
-        "INSERT INTO projects (name, version, manifest, policy) VALUES (?, 1, ?, ?) "
+        "INSERT INTO projects (name, version, manifest, policy) VALUES (?, ?, ?, ?) "
         "ON CONFLICT (name) DO UPDATE SET version = projects.version + 1, "
         "policy = excluded.policy RETURNING version",
-        *(project, b"", column),
+        *(project, get_skipped_version_count(transaction) + 1, b"", column),
     )
     # A version without a row counts as a lost publication.
     key = (_ADMIN_SUBMITTER, secrets.token_hex(16))

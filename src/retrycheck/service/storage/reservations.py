@@ -6,7 +6,7 @@ A *reservation* is a row that stands for no process, and that the schema protect
 their servers first start, so a release has no number that could be left unchanged.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from retrycheck.service.storage.transactions import Transaction
 
@@ -47,4 +47,17 @@ def reserve_versions(transaction: Transaction, checker_versions: Iterable[str]) 
     transaction.execute_many(
         _INSERT_RESERVATION.format(rank=_UNKNOWN_RANK, action="NOTHING"),
         [(f"reservation/{version}", version) for version in sorted(set(checker_versions))],
+    )
+
+
+def map_ranks(transaction: Transaction) -> dict[str, int]:
+    rows = transaction.query("SELECT checker_version, reserving_release FROM servers")
+    return {name: rank for name, rank in rows if isinstance(name, str) and isinstance(rank, int)}
+
+
+def insert_ranks(transaction: Transaction, ranks: Mapping[str, int]) -> None:
+    """Reserve the versions of a backup, unless they have a reservation."""
+    transaction.execute_many(
+        _INSERT_RESERVATION.format(rank="?", action="NOTHING"),
+        [(f"reservation/{version}", version, rank) for version, rank in sorted(ranks.items())],
     )

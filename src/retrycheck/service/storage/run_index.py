@@ -2,6 +2,7 @@
 
 A run has a row for each *term*: its idempotency key, and each filter of a listing that it matches.
 The rows are derived from `runs` and `run_labels`, so neither the log nor a backup has them.
+The end of an execution adds a further row, so that a stale page causes no second report.
 """
 
 from collections.abc import Collection, Sequence
@@ -11,11 +12,10 @@ from retrycheck.service.storage.transactions import RepairNeededError, Transacti
 
 # No submitter and no key of a label contains it.
 _SEPARATOR = "\n"
-_ALL_TERM = "all"
+_ALL_TERM, _ENDED_TERM = "all", "ended"
 _INSERT_ENTRIES = f"""
     WITH selected AS (
-        SELECT id, submitted_at, submitter, idempotency_key, project, component FROM runs
-        WHERE {{condition}})
+        SELECT id, submitted_at, submitter, idempotency_key, project, component FROM runs)
     INSERT INTO run_index (term, submitted_at, run_id) SELECT * FROM (
         SELECT '{_ALL_TERM}' AS term, submitted_at, id FROM selected
         UNION ALL SELECT 'key ' || submitter || '{_SEPARATOR}' || idempotency_key, submitted_at, id
@@ -27,8 +27,6 @@ _INSERT_ALL_LABELS = f"""
     INSERT INTO run_index (term, submitted_at, run_id)
     SELECT 'label ' || key || '{_SEPARATOR}' || value, submitted_at, id
     FROM run_labels JOIN runs ON id = run_id WHERE TRUE ON CONFLICT DO NOTHING"""
-
-INDEX_ALL_RUNS = (_INSERT_ENTRIES.format(condition="TRUE"), _INSERT_ALL_LABELS)
 
 
 class HiddenRunsError(RepairNeededError):
@@ -64,9 +62,46 @@ def index_runs(transaction: Transaction, indexed_runs: Sequence[IndexedRun]) -> 
     )
 
 
+def index_ended_runs(transaction: Transaction, run_ids: Collection[str]) -> None:
+    transaction.insert_rows(
+        "INSERT INTO run_index (term, submitted_at, run_id) {rows} ON CONFLICT DO NOTHING",
+        [(_ENDED_TERM, 0.0, run_id) for run_id in sorted(run_ids)],
+    )
+
+
+def find_ended_ids(transaction: Transaction, run_ids: Sequence[str]) -> set[str]:
+    sql = f"SELECT run_id FROM run_index WHERE term = '{_ENDED_TERM}' AND submitted_at = 0"
+    rows = transaction.query_keys(f"{sql} AND run_id IN {{keys}}", run_ids)
+    return {run_id for (run_id,) in rows} & set(run_ids)
+
+
 def index_all_runs(transaction: Transaction) -> None:
-    for statement in INDEX_ALL_RUNS:
-        transaction.query(statement)
+    transaction.query(_INSERT_ENTRIES)
+    transaction.query(_INSERT_ALL_LABELS)
+
+
+def get_time_range(transaction: Transaction) -> tuple[float, float] | None:
+    """Return the earliest and the latest submission time of the runs that have rows."""
+    sql = f"SELECT submitted_at FROM run_index WHERE term = '{_ALL_TERM}' ORDER BY submitted_at"
+    times = [
+        time for order in ("", "DESC") for (time,) in transaction.query(f"{sql} {order} LIMIT 1")
+    ]
+    return (times[0], times[1]) if list(map(type, times)) == [float, float] else None
+
+
+def list_unindexed_ids(
+    transaction: Transaction, start_time: float, is_descending: bool, limit: int
+) -> list[str]:
+    """Return the next runs without rows, in the order of their submission from `start_time` on."""
+    comparison, order = ("<=", "DESC") if is_descending else (">=", "")
+    # PostgreSQL would turn NOT EXISTS into a join that reads all of both tables.
+    rows = transaction.query(
+        f"SELECT id FROM runs WHERE submitted_at {comparison} ? AND (SELECT count(*) "
+        f"FROM run_index WHERE term = '{_ALL_TERM}' AND run_index.submitted_at = runs.submitted_at "
+        f"AND run_id = id) = 0 ORDER BY submitted_at {order} LIMIT ?",
+        *(start_time, limit),
+    )
+    return [run_id for (run_id,) in rows]
 
 
 def find_run_ids(

@@ -59,6 +59,7 @@ class SqliteTransaction:
         self._path = path
         self._inode = inode
         self._cursor = connection.cursor()
+        self.instance_columns = f"'{inode}', ''"
 
     def query(self, sql: str, *parameters: object) -> list[Row]:
         return self._cursor.execute(sql, parameters).fetchall()
@@ -101,9 +102,6 @@ class SqliteTransaction:
         self.query("PRAGMA shrink_memory")
         if (problem := self.query(f"PRAGMA integrity_check({table or 1})")[0][0]) != "ok":
             raise MalformedFileError(self._path, self._inode, " ".join(problem.split()[:20]))
-
-    def get_instance(self) -> str:
-        return f"{self._inode}/"
 
     def get_time(self) -> float:
         return time.time()

@@ -74,7 +74,9 @@ def rebuild_table(transaction: Transaction, table: str) -> None:
     if transaction.dialect == "sqlite":
         transaction.verify_structure(table)
     elif not transaction.find_copy(table):
-        transaction.lock_tables([table])
+        # REINDEX excludes readers. A weaker lock first would deadlock with one that then writes.
+        transaction.lock_schema()
+        transaction.query(f"LOCK TABLE {table} IN ACCESS EXCLUSIVE MODE")
         ((key,),) = transaction.query(_PRIMARY_KEY_QUERY, table)
         transaction.query(_DELETE_DUPLICATE_ROWS.format(table=table, key=key))
         transaction.query(f"REINDEX TABLE {table}")

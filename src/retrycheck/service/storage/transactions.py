@@ -62,11 +62,14 @@ class Transaction(Protocol):
     """Statements use `?` for a parameter. Isolation is at least READ COMMITTED.
 
     `skip_locked_clause` makes a `SELECT` lock its rows, and omit those that others have locked.
+    `instance_columns` selects the origin and the start of the store. For SQLite, the origin is the
+    file and the start is empty.
     `can_hide_rows` is true if a page of zeros reads as one without rows.
     """
 
     dialect: Literal["sqlite", "postgres"]
     skip_locked_clause: str
+    instance_columns: str
     can_hide_rows: bool
 
     def query(self, sql: str, *parameters: object) -> list[Row]:
@@ -95,12 +98,6 @@ class Transaction(Protocol):
     def verify_structure(self, table: str | None) -> None:
         """Raise `MalformedFileError` if `table`, or any, is damaged in a SQLite file."""
 
-    def get_instance(self) -> str:
-        """Return `ORIGIN/START`. A logical copy has another origin, and any copy another start.
-
-        SQLite has no start, and the origin is the file.
-        """
-
     def get_time(self) -> float:
         """Return the seconds since the Unix epoch, by the clock of the store."""
 
@@ -111,7 +108,7 @@ class Transaction(Protocol):
         """Exclude other writers of `tables` until this transaction ends."""
 
     def lock_schema(self) -> None:
-        """Exclude other migrations until this transaction ends."""
+        """Exclude other migrations, restores and repairs until this transaction ends."""
 
     def define_schema(self, sql: str | DialectStatement) -> None:
         """Run one DDL statement that uses the types BLOB, BIGINT, TEXT and DOUBLE PRECISION."""
@@ -134,6 +131,12 @@ class TransactionGuard(Protocol):
 
     def get_lasting_loss(self) -> str | None:
         """Return the message of the `DataLossError` that a transaction would raise."""
+
+    def get_write_error(self) -> str | None:
+        """Return why no record can be written, if that is so."""
+
+    def is_checking(self) -> bool:
+        """Return whether transactions wait for a comparison of the store with the logs."""
 
     def run_transaction(
         self, session: Session, mode: Mode, function: Callable[[Transaction], _Result]

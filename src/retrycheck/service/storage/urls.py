@@ -39,10 +39,13 @@ def open_database(
             1,
             thread_count,
             timeout_seconds,
+            str(path.resolve()),
         )
     if url.startswith(_POSTGRES_PREFIXES):
         # A server on SQLite does not pay for importing psycopg.
         from retrycheck.service.storage.postgres import PostgresSession
 
-        return Database(lambda: PostgresSession(url), thread_count, thread_count, timeout_seconds)
+        return Database(
+            lambda: PostgresSession(url), thread_count, thread_count, timeout_seconds, url
+        )
     raise StoreError("the store URL must be sqlite:PATH or postgresql://HOST[,HOST...]/DATABASE")

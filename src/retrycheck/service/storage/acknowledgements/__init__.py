@@ -4,13 +4,16 @@ Such a row only moves forward: a blob is immutable, a run ends once, a token is 
 the version of a project grows. Repair is therefore an idempotent merge, with no order among
 writers. docs/acknowledgement-log.md has the behaviour that an operator sees.
 
+- **Rule.** A process uses a store only if it has an identity of its log (`identities`), and if
+  every log in `log_keepers` has been compared with this instance of it (`instances`). A backup
+  and a checkpoint keep both tables. `commands` applies the rule to `admin`.
 - **Segment.** One process appends to it, up to 16 MiB. Each record has a digest over its segment,
   number and rows, so damage costs only that record.
 - **Write.** The transaction counts its record in `log_segments`, and the record is written before
   the commit. After the commit it is marked and flushed. If the commit is in doubt, the process
   starts a new segment, and the store's count decides.
 - **Check.** Each confirmed transaction compares the sum of all counts, the time of the last
-  retirement and PostgreSQL's timeline with those that the process has seen. Twice a second, a
+  retirement, the instance and the timeline with those that the process has seen. Twice a second, a
   server compares each count, and saves the counts, tokens and projects in its *checkpoint* file.
 - **Loss.** A process that knows a higher count writes it to the store as expected. No server
   confirms anything until merges have reached it.

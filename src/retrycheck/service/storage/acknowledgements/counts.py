@@ -16,13 +16,18 @@ UNLOGGED_DIRECTORY = ""
 # The `record_count` of this row is a Unix time. All earlier segments are *retired*: a backup covers
 # them, they have no row, and no process expects one. Rows would slow each transaction as they grow.
 RETIREMENT_ID = "retired"
+# The `store_instance` of a log that the store awaits because a backup has filled it, or because it
+# was found to lack commits. No store has these origins.
+RESTORED_INSTANCE, REPLACED_INSTANCE = "backup/", "replaced/"
 
+# Replaces the start in the `store_instance` of a server that has stopped or been declared dead.
+_STOPPED = "/stopped"
 _RETIREMENT_SCHEMA_VERSION = 6
 _KEPT_SEGMENT_COUNT = 50
 _KEPT_SECONDS = 7 * 86_400
 _SEGMENT_ID_PATTERN = re.compile(r"\w+-(\d{11})\d{9}-\w+")
 # A client that has seen the version of a lost publication must not see it again with other files.
-_ACCEPTED_LOSS_VERSION_GAP = 1000
+_ACCEPTED_LOSS_VERSION_GAP = 1_000_000
 _TIMELINES = {
     "sqlite": "''",
     "postgres": "substr(pg_walfile_name(pg_current_wal_lsn()), 1, 8)",
@@ -54,7 +59,11 @@ class Segment(NamedTuple):
 
 
 class Identity(NamedTuple):
-    """`damage_mark` changes whenever damage is found. With `is_reset`, other logs are obsolete."""
+    """`damage_mark` changes whenever damage is found.
+
+    `is_reset` is the Unix time, in milliseconds, of the restore that discarded the earlier logs.
+    `accepted_loss_count` is the sum of the versions that accepted losses have skipped.
+    """
 
     id: str
     is_reset: int
@@ -65,6 +74,7 @@ class Identity(NamedTuple):
 class Keeper(NamedTuple):
     """A server with a log. `timeline` is empty unless a failover can lose what it has confirmed.
 
+    If so, `check_count` counts its checks. Otherwise it is the `command_record_count` in its log.
     The `store_instance` is the last one that is known to have what this server has confirmed.
     """
 
@@ -77,10 +87,15 @@ class Keeper(NamedTuple):
     directory_path: str
     store_instance: str
 
+    @property
+    def is_stopped(self) -> bool:
+        return self.store_instance.endswith(_STOPPED)
+
 
 class Summary(NamedTuple):
     """`record_count` only grows while the fields before it stay. A retirement can lower it."""
 
+    instance: str
     timeline: str
     identity: str | None
     retirement_time: int
@@ -108,6 +123,12 @@ class StoreState(NamedTuple):
         return max((identity.accepted_loss_count for identity in self.identities), default=0)
 
     @property
+    def command_record_count(self) -> int:
+        """Count the records of `admin`."""
+        segments = (s for s in self.segments.values() if s.id != RETIREMENT_ID)
+        return sum(segment.record_count for segment in segments if not segment.is_required)
+
+    @property
     def retirement_time(self) -> int:
         return self.segments[RETIREMENT_ID].record_count if RETIREMENT_ID in self.segments else 0
 
@@ -121,7 +142,18 @@ class StoreState(NamedTuple):
 
     def list_unchecked_keepers(self) -> list[Keeper]:
         """Return the servers whose later commits an old copy of the store would lack."""
-        return [k for k in self.keepers.values() if k.store_instance not in ("", self.instance)]
+        checked_instances = ("", self.instance, get_origin(self.instance) + _STOPPED)
+        return [k for k in self.keepers.values() if k.store_instance not in checked_instances]
+
+    def is_replaced(self, keeper: Keeper) -> bool:
+        """Return whether more than a restart or a failover separates the store from that log."""
+        return get_origin(keeper.store_instance) not in ("", get_origin(self.instance))
+
+    def lacks_records(self, segment_id: str, record_count: int) -> bool:
+        """Return whether the store neither has nor expects that many records of the segment."""
+        stored = self.segments.get(segment_id)
+        stored_count = max(stored.record_count, stored.expected_count) if stored else 0
+        return record_count > stored_count and not self.is_retired(segment_id)
 
     def can_have_stale_indexes(self) -> bool:
         """Return whether damaged pages of PostgreSQL, and no failover, may explain lost counts.
@@ -149,10 +181,10 @@ class StoreState(NamedTuple):
 
 
 def describe_keeper(keeper: Keeper) -> str:
-    return (
-        f"what the server {keeper.name} confirmed last, if the store was set back while no server "
-        "ran"
-    )
+    log = f" (its log is {keeper.directory_path})" * bool(keeper.directory_path)
+    if keeper.store_instance == RESTORED_INSTANCE:
+        return f"what the server {keeper.name} confirmed after the backup, if anything{log}"
+    return f"what the server {keeper.name} confirmed last, if the store was set back{log}"
 
 
 def _get_creation_time(segment_id: str) -> float:
@@ -170,14 +202,24 @@ def read_summary(transaction: Transaction) -> Summary:
     timeline = _TIMELINES[transaction.dialect]
     # A damaged index would disagree with `read_state` until the next scrub.
     without_index = "NOT INDEXED" * (transaction.dialect == "sqlite")
-    ((current_timeline, identity, retirement_time, record_count, loss_count),) = transaction.query(
-        f"SELECT {timeline}, (SELECT min(id) FROM store_identities {without_index}), "
+    ((origin, start, *members, record_count, loss_count),) = transaction.query(
+        f"SELECT {transaction.instance_columns}, {timeline}, "
+        f"(SELECT min(id) FROM store_identities {without_index}), "
         f"coalesce(max(CASE WHEN id = '{RETIREMENT_ID}' THEN record_count END), 0), "
         "coalesce(sum(record_count), 0), count(CASE WHEN expected_count > record_count THEN 1 END) "
-        f"+ (SELECT count(*) FROM log_keepers WHERE timeline NOT IN ('', {timeline})) "
+        f"+ (SELECT count(*) FROM log_keepers WHERE timeline NOT IN ('', {timeline}) "
+        f"OR store_instance IN ('{RESTORED_INSTANCE}', '{REPLACED_INSTANCE}')) "
         f"FROM log_segments {without_index}"
     )
-    return Summary(current_timeline, identity, retirement_time, int(record_count), not loss_count)
+    current_timeline, identity, retirement_time = members
+    return Summary(
+        f"{origin}/{start}",
+        current_timeline,
+        identity,
+        retirement_time,
+        int(record_count),
+        not loss_count,
+    )
 
 
 def read_state(transaction: Transaction) -> StoreState:
@@ -196,8 +238,13 @@ def read_state(transaction: Transaction) -> StoreState:
         {row[0]: Segment(*row) for row in sorted(r for r in segments if None not in r[:-1])},
         {row[0]: Keeper(*row) for row in keepers if None not in row},
         {server_id for (server_id,) in servers},
-        transaction.get_instance(),
+        read_instance(transaction),
     )
+
+
+def read_instance(transaction: Transaction) -> str:
+    """Return `ORIGIN/START`. A logical copy has another origin, and any copy another start."""
+    return "/".join(map(str, transaction.query(f"SELECT {transaction.instance_columns}")[0]))
 
 
 def list_identities(transaction: Transaction) -> list[Identity]:
@@ -210,37 +257,12 @@ def has_runs(transaction: Transaction) -> bool:
     return any(transaction.query(f"SELECT 1 FROM {t} LIMIT 1") for t in ("runs", "projects"))
 
 
-def select_identity(transaction: Transaction, own_id: str | None) -> str | None:
-    """Return the identity for a log that has `own_id`, or None if that is of another store."""
-    transaction.lock_schema()
-    transaction.verify_structure("store_identities")
-    identities = list_identities(transaction)
-    if any(identity.id == own_id for identity in identities):
-        return own_id
-    if identities and (own_id is None or any(identity.is_reset for identity in identities)):
-        return identities[0].id
-    # The row of the identity may be damaged.
-    sql = "SELECT 1 FROM log_segments WHERE id LIKE ? LIMIT 1"
-    if identities and has_runs(transaction) and not transaction.query(sql, f"{own_id}-%"):
-        return None
-    has_servers = transaction.query("SELECT 1 FROM servers WHERE reserving_release IS NULL")
-    if own_id is None and (has_servers or has_runs(transaction)):
-        add_unlogged_rows(transaction, "an earlier release")
-    return insert_identity(transaction, own_id)
+def add_unlogged_rows(transaction: Transaction, writer: str, name: str = "") -> None:
+    """Declare that the store has rows of `writer` that no log has, so that the servers copy it.
 
-
-def insert_identity(transaction: Transaction, own_id: str | None, is_reset: bool = False) -> str:
-    identity = own_id or secrets.token_hex(8)
-    transaction.query(
-        "INSERT INTO store_identities VALUES (?, ?, '', 0)",
-        *(identity, int(is_reset)),
-    )
-    return identity
-
-
-def add_unlogged_rows(transaction: Transaction, writer: str) -> None:
-    """Declare that the store has rows of `writer` that no log has, so that the servers copy it."""
-    segment_id = f"unlogged-{secrets.token_hex(8)}"
+    A second declaration with the same `name` has no effect.
+    """
+    segment_id = f"unlogged-{name or secrets.token_hex(8)}"
     raise_counts(transaction, [Segment(segment_id, UNLOGGED_DIRECTORY, writer, 1, 1, 1)])
 
 
@@ -295,14 +317,30 @@ def update_keeper(transaction: Transaction, keeper: Keeper, absent_ids: Collecti
     )
 
 
-def confirm_instance(transaction: Transaction, instance: str) -> None:
-    """Declare that `instance` has what every server has confirmed."""
-    sql = "UPDATE log_keepers SET store_instance = ? WHERE store_instance NOT IN ('', ?)"
-    transaction.query(sql, instance, instance)
+def insert_keepers(transaction: Transaction, keepers: Iterable[Keeper]) -> None:
+    """Add the rows of servers that have not used this store."""
+    transaction.execute_many(
+        f"INSERT INTO log_keepers ({', '.join(Keeper._fields)}) "
+        f"VALUES ({', '.join('?' * len(Keeper._fields))}) ON CONFLICT DO NOTHING",
+        sorted(keeper._replace(timeline="") for keeper in keepers),
+    )
 
 
-def delete_keeper(transaction: Transaction, server_id: str) -> None:
-    transaction.query("DELETE FROM log_keepers WHERE server_id = ?", server_id)
+def stop_keepers(transaction: Transaction, server_ids: Collection[str]) -> None:
+    """No restart or failover waits for these servers from now on, but a replaced store does."""
+    instance = read_instance(transaction)
+    transaction.query_keys(
+        "UPDATE log_keepers SET timeline = '', store_instance = ? "
+        "WHERE store_instance = ? AND server_id IN {keys}",
+        *(sorted(server_ids), get_origin(instance) + _STOPPED, instance),
+    )
+
+
+def get_skipped_version_count(transaction: Transaction) -> int:
+    """A new project starts above this version, since an accepted loss can have had its name."""
+    return max(
+        (identity.accepted_loss_count for identity in list_identities(transaction)), default=0
+    )
 
 
 def mark_damage(transaction: Transaction) -> None:
@@ -389,9 +427,14 @@ def accept_losses(transaction: Transaction) -> list[str]:
             "UPDATE log_segments SET record_count = expected_count "
             "WHERE expected_count > record_count"
         )
-        transaction.query(
-            "UPDATE store_identities SET accepted_loss_count = accepted_loss_count + 1"
-        )
+        sql = "UPDATE store_identities SET accepted_loss_count = ?"
+        transaction.query(sql, state.accepted_loss_count + gap)
         transaction.query("DELETE FROM log_keepers WHERE timeline NOT IN ('', ?)", state.timeline)
-        confirm_instance(transaction, state.instance)
+        # Without its path, no server reads a log that has been given up.
+        transaction.query_keys(
+            "UPDATE log_keepers SET store_instance = ?, directory_path = '' "
+            "WHERE server_id IN {keys}",
+            [keeper.server_id for keeper in state.list_unchecked_keepers()],
+            state.instance,
+        )
     return losses

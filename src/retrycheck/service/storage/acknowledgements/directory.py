@@ -6,9 +6,11 @@ import hashlib
 import logging
 import os
 import secrets
+import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import IO
 
 import msgspec
 import platformdirs
@@ -16,7 +18,7 @@ import platformdirs
 from retrycheck.durable_files import adopt_owner, replace_file, sync_path
 from retrycheck.service.errors import ConfigurationError
 from retrycheck.service.storage.acknowledgements import segments
-from retrycheck.service.storage.acknowledgements.counts import Counts, Keeper, Segment
+from retrycheck.service.storage.acknowledgements.counts import Counts, Identity, Keeper, Segment
 from retrycheck.service.storage.acknowledgements.recording import TableRows
 from retrycheck.service.storage.blobs import DIGEST_BYTES
 from retrycheck.service.storage.urls import SQLITE_PREFIX
@@ -24,6 +26,7 @@ from retrycheck.service.storage.urls import SQLITE_PREFIX
 DIRECTORY_VARIABLE = "RETRYCHECK_LOG_DIR"
 
 _SEGMENT_SUFFIX, _CHECKPOINT_SUFFIX, _RUNS_SUFFIX = ".segment", ".checkpoint", ".runs"
+_INSTANCE_SUFFIX = ".instance"
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -43,6 +46,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     copy: StoreCopy = StoreCopy()
     accepted_loss_count: int = 0
     keepers: list[Keeper] = []
+    identities: list[Identity] = []
 
 
 def get_default_path(store_url: str) -> Path:
@@ -51,7 +55,11 @@ def get_default_path(store_url: str) -> Path:
     # systemd sets the variable, and its units can write nowhere else.
     systemd_path = os.environ.get("STATE_DIRECTORY", "").partition(":")[0]
     root = Path(systemd_path or platformdirs.user_state_dir("retrycheck"))
-    return root / f"log-{hashlib.sha256(store_url.encode()).hexdigest()[:16]}"
+    return root / f"log-{_compute_name(store_url)}"
+
+
+def _compute_name(text: str) -> str:
+    return hashlib.sha256(text.encode(errors="surrogateescape")).hexdigest()[:16]
 
 
 def _read_or_create_id(path: Path) -> str:
@@ -66,20 +74,24 @@ def _read_or_create_id(path: Path) -> str:
     return hashlib.sha256(path.read_bytes()).hexdigest()[:16]
 
 
-def open_other_directory(keeper: Keeper) -> "LogDirectory | None":
+def open_other_directory(keeper: Keeper, location: str) -> "LogDirectory | None":
     """Return the log of `keeper`, if it is on this machine and readable."""
     path = Path(keeper.directory_path)
     with contextlib.suppress(OSError, ConfigurationError):
         if path.is_absolute() and os.access(path, os.R_OK) and (path / "id").exists():
-            directory = LogDirectory(path)
+            directory = LogDirectory(path, location)
             return directory if directory.id == keeper.directory_id else None
     return None
 
 
 class LogDirectory:
-    """The name of each file starts with the identity of its store."""
+    """The name of each file starts with the identity of its store.
 
-    def __init__(self, path: Path) -> None:
+    `location` is the `Database.location` of this process.
+    """
+
+    def __init__(self, path: Path, location: str) -> None:
+        self._location_prefix = f"store-{_compute_name(location)}-"
         self.path = path.absolute()
         try:
             self._create_directory()
@@ -88,6 +100,57 @@ class LogDirectory:
             message = f"cannot keep the acknowledgement log in {self.path}; give --log-dir: {error}"
             raise ConfigurationError(message) from error
         self._confirmed_counts: dict[Path, tuple[int, int]] = {}
+        self._instance_file: IO[bytes] | None = None
+
+    def lock_instance(self, instance: str) -> None:
+        """Declare, until `unlock_instance` or the end of this process, which store it serves."""
+        path, file = self._get_instance_path(instance), self._instance_file
+        if file is None or file.name != str(path) or not path.exists():
+            self.unlock_instance()
+            self._create_directory()
+            file = self._instance_file = open(str(path), "ab")  # noqa: SIM115
+            adopt_owner(file.fileno(), self.path)
+            fcntl.flock(file, fcntl.LOCK_SH)
+        os.utime(path)
+
+    def unlock_instance(self) -> None:
+        file, self._instance_file = self._instance_file, None
+        if file is not None:
+            with file:
+                # A fork may hold a copy of the descriptor.
+                fcntl.flock(file, fcntl.LOCK_UN)
+
+    def has_other_instance(self, instance: str) -> bool:
+        """Return whether a running server uses this log with another store than `instance`."""
+        for path in self._list_other_instances(instance):
+            try:
+                with path.open("rb") as file:
+                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    fcntl.flock(file, fcntl.LOCK_UN)
+            except BlockingIOError:
+                return True
+        return False
+
+    def get_use_time(self, identity: str, instance: str) -> float:
+        """Return when `identity` was last written, or another store than `instance` served."""
+        times = [0.0]
+        for path in (*self._list_files(identity, ""), *self._list_other_instances(instance)):
+            with contextlib.suppress(FileNotFoundError):
+                times.append(path.stat().st_mtime)
+        return max(times)
+
+    def verify_space(self, byte_count: int) -> None:
+        """Raise `OSError` unless `byte_count` bytes can be flushed to the disk."""
+        self._create_directory()
+        with tempfile.TemporaryFile(dir=self.path, prefix=".") as file:
+            # Some file systems compress.
+            file.write(os.urandom(byte_count))
+            file.flush()
+            os.fdatasync(file.fileno())
+
+    def is_copy_of(self, keeper: Keeper) -> bool:
+        """Return whether the log of `keeper`, which has this identifier, had another path."""
+        return os.path.realpath(keeper.directory_path) != os.path.realpath(self.path)
 
     def find_identity(self) -> str | None:
         paths = self._list_files("", _CHECKPOINT_SUFFIX) + self._list_files("", _SEGMENT_SUFFIX)
@@ -167,6 +230,18 @@ class LogDirectory:
             self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
             adopt_owner(self.path, self.path.parent)
             sync_path(self.path.parent)
+
+    def _list_other_instances(self, instance: str) -> set[Path]:
+        """A server with the same location follows to `instance`, even if it is paused now."""
+        return {
+            path
+            for path in self._list_files("", _INSTANCE_SUFFIX)
+            if not path.name.startswith(self._location_prefix)
+            and not path.stem.endswith(_compute_name(instance))
+        }
+
+    def _get_instance_path(self, instance: str) -> Path:
+        return self.path / f"{self._location_prefix}{_compute_name(instance)}{_INSTANCE_SUFFIX}"
 
     def _list_files(self, prefix: str, suffix: str) -> list[Path]:
         return sorted(self.path.glob(f"{prefix}*{suffix}"))

@@ -1,12 +1,14 @@
-"""Decides whether a starting server can trust a store that has been restarted or replaced.
+"""Decides whether a server can trust a store that has been restarted, replaced or set back.
 
-Only a server that has seen the later commits can tell an old copy from the current store. Each row
-of `log_keepers` therefore names the last *instance* of the store that has its server's commits.
+Only a log that has seen the later commits can tell an old copy from the current store. Each row of
+`log_keepers` therefore names the last *instance* of the store that was compared with its log, and
+no server answers while a row names another one.
 """
 
+import asyncio
 import logging
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 
 from retrycheck.service.storage.acknowledgements import counts
 from retrycheck.service.storage.acknowledgements.counts import Keeper, Segment, StoreState
@@ -19,82 +21,202 @@ from retrycheck.service.storage.transactions import Mode, Transaction
 # if one machine, with a node and a server, does not return from an outage of the whole site.
 RESTART_WAIT_SECONDS = 60.0
 
+_WITNESS_POLL_SECONDS = 0.05
 _LOGGER = logging.getLogger(__name__)
 
 
 class InstanceCheck:
-    """The check of one server, whose log has `directory_id`."""
+    """The check of one server, whose log has `directory_id`, of the store at `location`."""
 
-    def __init__(self, directory_id: str) -> None:
-        self._directory_id = directory_id
-        # The logs of other servers on this machine, by their identifiers.
-        self._directories: dict[str, LogDirectory | None] = {}
-        # Once true, this server follows the counts of all others, across restarts of the store.
-        self._is_trusted = False
+    def __init__(self, directory_id: str, location: str) -> None:
+        self._directory_id, self._location = directory_id, location
+        # The logs of other servers on this machine that no other store uses, by their identifiers.
+        self._directories: dict[str, LogDirectory] = {}
+        # The last state in which this server awaited no log. It has followed all counts since.
+        self._trusted_state: StoreState | None = None
         self._wait_start_time: float | None = None
 
-    def count_other_records(self, keepers: Iterable[Keeper], identity: str | None) -> list[Segment]:
+    def is_trusted(self, state: StoreState) -> bool:
+        """Return whether this server has followed the store into `state`.
+
+        A failover changes the timeline. A snapshot of the disk keeps it, as a restart does.
+        """
+        trusted = self._trusted_state
+        return trusted is not None and (
+            trusted.instance == state.instance
+            or (
+                counts.get_origin(trusted.instance) == counts.get_origin(state.instance)
+                and trusted.timeline < state.timeline
+            )
+        )
+
+    def is_former_primary(self, state: StoreState) -> bool:
+        """A new PostgreSQL has an earlier timeline too, but has no row that this store wrote."""
+        trusted = self._trusted_state
+        return (
+            trusted is not None
+            and state.timeline < trusted.timeline
+            and any(
+                counts.get_origin(keeper.store_instance) == counts.get_origin(trusted.instance)
+                and keeper.server_id in trusted.keepers
+                for keeper in state.keepers.values()
+            )
+        )
+
+    def count_other_records(self, keepers: Iterable[Keeper], state: StoreState) -> list[Segment]:
         """Return the segments of those `keepers` whose logs are on this machine."""
         others = {k.directory_id: k for k in keepers if k.directory_id != self._directory_id}
-        self._directories = {
-            directory_id: self._directories.get(directory_id) or open_other_directory(keeper)
+        directories = {
+            directory_id: directory
             for directory_id, keeper in others.items()
+            if keeper.directory_path
+            and (
+                directory := self._directories.get(directory_id)
+                or open_other_directory(keeper, self._location)
+            )
+            and directory.path.is_dir()
+            and not directory.has_other_instance(state.instance)
         }
+        self._directories = directories
         return [
             Segment(segment_id, directory_id, f"the server {others[directory_id].name}", 1, count)
-            for directory_id, directory in self._directories.items()
-            if directory is not None and identity is not None
-            for segment_id, count in directory.count_confirmed_records(identity).items()
+            for directory_id, directory in directories.items()
+            for identity in state.identities
+            for segment_id, count in directory.count_confirmed_records(identity.id).items()
         ]
 
+    def list_restored_directories(self, state: StoreState) -> list[LogDirectory]:
+        """Return the logs on this machine that the store has taken over from its backup."""
+        keepers = (
+            k for k in state.keepers.values() if k.store_instance == counts.RESTORED_INSTANCE
+        )
+        directory_ids = {keeper.directory_id for keeper in keepers} & self._directories.keys()
+        return [self._directories[directory_id] for directory_id in sorted(directory_ids)]
+
+    async def record_rollback(
+        self, database: Database, state: StoreState, remembered: Collection[Keeper]
+    ) -> None:
+        """The store lacks commits that this log knows, so it can lack those of any other log."""
+        is_same_instance = any(
+            k.directory_id == self._directory_id and k.store_instance == state.instance
+            for k in remembered
+        )
+        suspects = [
+            *(state.keepers.values() if is_same_instance else state.list_unchecked_keepers()),
+            *_list_absent_keepers(remembered, state),
+        ]
+        marked = [_mark_keeper(keeper, state) for keeper in suspects]
+        await database.run_unguarded(Mode.WRITE, _write_keepers, marked, state.keepers)
+
     async def check_instance(
-        self, database: Database, state: StoreState, own: Keeper, remembered: Collection[Keeper]
+        self, database: Database, state: StoreState, remembered: Collection[Keeper]
     ) -> StoreState:
         """Confirm the instance for each server whose commits the store is known to have or expect.
 
         `remembered` are the servers in the checkpoint of the log.
         """
-        keepers = dict(state.keepers)
-        if not self._is_trusted and all(
-            k.store_instance != state.instance for k in keepers.values()
-        ):
-            # A copy can be older than the first start of a server.
-            keepers = {k.server_id: k for k in remembered if _is_replaced(k, state)} | keepers
+        keepers = state.keepers | {
+            keeper.server_id: keeper for keeper in self._list_further_keepers(state, remembered)
+        }
         unchecked = state._replace(keepers=keepers).list_unchecked_keepers()
-        awaited = [keeper for keeper in unchecked if not self._is_checked(keeper, own)]
-        if (
-            awaited
-            and self._has_wait_ended()
-            and not any(_is_replaced(keeper, state) for keeper in awaited)
-            and await database.run_unguarded(Mode.READ, _is_replicated_store)
-        ):
-            names = [keeper.name for keeper in awaited]
-            _LOGGER.warning("continuing on a restarted store without %s", ", ".join(names))
-            awaited = []
+        awaited = [keeper for keeper in unchecked if not self._is_checked(keeper, state)]
+        restarted = [keeper for keeper in awaited if not state.is_replaced(keeper)]
+        if restarted and await self._can_trust_restart(database, state):
+            awaited = [keeper for keeper in awaited if keeper not in restarted]
         for keeper in set(unchecked).difference(awaited):
             keepers[keeper.server_id] = keeper._replace(store_instance=state.instance)
         if changed := [k for k in keepers.values() if k != state.keepers.get(k.server_id)]:
-            await database.run_unguarded(Mode.WRITE, _write_keepers, changed, state.keepers.keys())
-        self._is_trusted = not awaited
+            await database.run_unguarded(Mode.WRITE, _write_keepers, changed, state.keepers)
+        if not awaited:
+            self._trusted_state, self._wait_start_time = state, None
         return state._replace(keepers=keepers)
 
-    def _is_checked(self, keeper: Keeper, own: Keeper) -> bool:
-        """A server that has the name of `keeper` and another log has lost that one."""
-        return (
-            self._is_trusted
-            or keeper.name == own.name
-            or keeper.directory_id == own.directory_id
-            or self._directories.get(keeper.directory_id) is not None
-        )
+    def _list_further_keepers(
+        self, state: StoreState, remembered: Collection[Keeper]
+    ) -> list[Keeper]:
+        """Return the servers that can have started later than the rows of the store show."""
+        absent = _list_absent_keepers(remembered, state)
+        absent = [keeper for keeper in absent if keeper.store_instance not in ("", state.instance)]
+        own = [keeper for keeper in remembered if keeper.directory_id == self._directory_id]
+        has_lossy_failover = any(keeper.timeline not in ("", state.timeline) for keeper in own)
+        if any(map(state.is_replaced, state.keepers.values())) or (
+            has_lossy_failover and self._trusted_state
+        ):
+            return [_mark_keeper(keeper, state) for keeper in absent]
+        if any(keeper.store_instance == state.instance for keeper in state.keepers.values()):
+            return []
+        if has_lossy_failover:
+            stopped = [keeper for keeper in state.keepers.values() if keeper.is_stopped]
+            return [_mark_keeper(keeper, state) for keeper in (*absent, *stopped)]
+        # A server that had removed the row of a dead one would have removed this one's too.
+        has_own_row = any(keeper.server_id in state.keepers for keeper in own)
+        return [k for k in absent if state.is_replaced(k) or (has_own_row and not k.is_stopped)]
 
-    def _has_wait_ended(self) -> bool:
+    def _is_checked(self, keeper: Keeper, state: StoreState) -> bool:
+        """Return whether the store has, or expects, all records of the log of `keeper`."""
+        if keeper.directory_id in self._directories:
+            # Only this row keeps the merge from that directory going.
+            return keeper.store_instance != counts.RESTORED_INSTANCE or not state.list_losses()
+        # A server that was down for as long as this one had the store has confirmed nothing since.
+        last_row = self._trusted_state and self._trusted_state.keepers.get(keeper.server_id)
+        return keeper.directory_id == self._directory_id or bool(last_row and last_row.is_stopped)
+
+    async def _can_trust_restart(self, database: Database, state: StoreState) -> bool:
+        if self.is_trusted(state):
+            return True
+        trusted = self._trusted_state
         if self._wait_start_time is None:
             self._wait_start_time = time.monotonic()
-        return time.monotonic() >= self._wait_start_time + RESTART_WAIT_SECONDS
+        if not trusted and time.monotonic() < self._wait_start_time + RESTART_WAIT_SECONDS:
+            return False
+        is_replicated = await database.run_unguarded(Mode.READ, _is_replicated_store)
+        if is_replicated and not trusted:
+            _LOGGER.warning("continuing on a restarted store without the logs of absent servers")
+        return is_replicated
 
 
-def _is_replaced(keeper: Keeper, state: StoreState) -> bool:
-    return counts.get_origin(keeper.store_instance) not in ("", counts.get_origin(state.instance))
+async def wait_for_witnesses(
+    database: Database, timeout_seconds: float, own_id: str | None = None
+) -> bool:
+    """Wait until a running server has the last commit of `admin` in its checkpoint.
+
+    The server `own_id` waits for all others to have its row, if a failover can lose that.
+    Return whether any has the commit, or none runs.
+    """
+    first = state = await database.run_unguarded(Mode.READ, counts.read_state)
+    end_time = time.monotonic() + timeout_seconds
+    while True:
+        results = [
+            # The check that was running may have read the store before the commit.
+            keeper.check_count >= first.keepers[server_id].check_count + 2
+            if keeper.timeline
+            else own_id is not None or keeper.check_count >= first.command_record_count
+            for server_id, keeper in state.keepers.items()
+            if server_id in (state.server_ids & first.keepers.keys()) - {own_id}
+        ]
+        if all(results) or (own_id is None and any(results)):
+            return True
+        if time.monotonic() > end_time:
+            return any(results)
+        await asyncio.sleep(_WITNESS_POLL_SECONDS)
+        state = await database.run_unguarded(Mode.READ, counts.read_state)
+
+
+def _list_absent_keepers(remembered: Iterable[Keeper], state: StoreState) -> list[Keeper]:
+    """Return those without a row. That of another process counts, unless it has stopped."""
+    directory_ids = {k.directory_id for k in state.keepers.values() if not k.is_stopped}
+    return [
+        keeper
+        for keeper in remembered
+        if keeper.server_id not in state.keepers and keeper.directory_id not in directory_ids
+    ]
+
+
+def _mark_keeper(keeper: Keeper, state: StoreState) -> Keeper:
+    """Only its log or `admin accept-loss` ends the wait for the result."""
+    is_restored = any(k.store_instance == counts.RESTORED_INSTANCE for k in state.keepers.values())
+    instance = counts.RESTORED_INSTANCE if is_restored else counts.REPLACED_INSTANCE
+    return keeper._replace(store_instance=instance)
 
 
 def _is_replicated_store(transaction: Transaction) -> bool:
@@ -102,11 +224,16 @@ def _is_replicated_store(transaction: Transaction) -> bool:
 
 
 def _write_keepers(
-    transaction: Transaction, keepers: Iterable[Keeper], stored_ids: Collection[str]
+    transaction: Transaction, keepers: Collection[Keeper], stored: Mapping[str, Keeper]
 ) -> None:
-    for keeper in sorted(keepers):
-        if keeper.server_id in stored_ids:
-            sql = "UPDATE log_keepers SET store_instance = ? WHERE server_id = ?"
-            transaction.query(sql, keeper.store_instance, keeper.server_id)
-        else:
-            counts.update_keeper(transaction, keeper._replace(timeline=""), ())
+    """Leave a row that has changed since `stored` was read."""
+    transaction.lock_tables(["log_keepers"])
+    transaction.execute_many(
+        "UPDATE log_keepers SET store_instance = ? WHERE server_id = ? AND store_instance = ?",
+        [
+            (k.store_instance, k.server_id, stored[k.server_id].store_instance)
+            for k in keepers
+            if k.server_id in stored
+        ],
+    )
+    counts.insert_keepers(transaction, (k for k in keepers if k.server_id not in stored))

@@ -15,12 +15,13 @@ from cachetools import TTLCache
 from retrycheck.batching import iter_batches
 from retrycheck.service.storage.acknowledgements import counts, merging, rows, segments
 from retrycheck.service.storage.acknowledgements.counts import Counts, Keeper, Segment, StoreState
-from retrycheck.service.storage.acknowledgements.directory import StoreCopy
+from retrycheck.service.storage.acknowledgements.directory import LogDirectory, StoreCopy
+from retrycheck.service.storage.acknowledgements.earlier_releases import index_recent_runs
 from retrycheck.service.storage.acknowledgements.instances import InstanceCheck
 from retrycheck.service.storage.acknowledgements.log import AcknowledgementLog
 from retrycheck.service.storage.acknowledgements.recording import Columns, record_rows
 from retrycheck.service.storage.blobs import get_intact_frames, split_digests
-from retrycheck.service.storage.database import Database
+from retrycheck.service.storage.database import Database, retry_until_available
 from retrycheck.service.storage.manifests import decode_page
 from retrycheck.service.storage.servers import ServerIdentity
 from retrycheck.service.storage.table_repairs import (
@@ -54,12 +55,16 @@ _SUBJECT_SECONDS = 3600.0
 _SUBJECT_COUNT = 10_000
 # A starting server has its row in `log_keepers` before that in `servers`.
 _ABSENCE_SECONDS = 5.0
+# A server that is down can return when the others have stopped, and write alone. After this time
+# beside a running server, it counts as removed.
+_STOPPED_SECONDS = 3600.0
 # The row of a dead server can outlast its row in `log_keepers`, but not by this much.
 _EARLIER_RELEASE_SECONDS = 10.0
 _RUN_ID_BATCH_SIZE = 10_000
 _COPY_ROW_COUNT = 100
 # A copy must leave space for the records of requests.
 _MIN_FREE_BYTES = 2**30
+_SPACE_POLL_SECONDS = 5.0
 # An upload can be pinned a day after its creation, and the clocks of servers differ.
 _COPY_OVERLAP_SECONDS = 2 * 86_400
 _COPY_CONDITIONS = {
@@ -82,7 +87,7 @@ class LogKeeper(AcknowledgementLog):
         self.is_complete = False
         self._scrub_database = scrub_database
         self._server = server
-        self._instance_check = InstanceCheck(self.directory.id)
+        self._instance_check = InstanceCheck(self.directory.id, database.location)
         self._check_count = 0
         self._absence_times: dict[str, float] = {}
         self._scrubbed_mark: str | None = None
@@ -90,7 +95,7 @@ class LogKeeper(AcknowledgementLog):
         self._next_scrub_time = self._next_index_time = 0.0
         # When all servers last had a log.
         self._last_uniform_time = time.monotonic()
-        self._has_dropped_copies = False
+        self._has_dropped_copies = self._are_heads_due = self._has_seen_earlier_release = False
         self._damaged_ids: set[str] = set()
         # The covered segments that are ready for deletion, once their writers close them.
         self._examined_ids: set[str] = set()
@@ -100,14 +105,44 @@ class LogKeeper(AcknowledgementLog):
     async def unregister_keeper(self) -> None:
         """A standby that has this commit has all earlier ones, so no failover waits for it."""
         if self.state is not None and self.loss is None:
-            await self.database.run(Mode.WRITE, counts.delete_keeper, self._server.id)
+            # The checkpoint must have what `admin` and other servers wrote last.
+            await self.synchronize()
+            await self.database.run(Mode.WRITE, counts.stop_keepers, [self._server.id])
 
     async def find_other_records(self) -> list[Segment]:
-        keepers = self.checkpoint.keepers
-        if self.state is None:
-            keepers = [*keepers, *(await self._read_state()).keepers.values()]
-        count_records = self._instance_check.count_other_records
-        return await asyncio.to_thread(count_records, keepers, self.identity)
+        state = self.state
+        if state is None or self.is_checking():
+            state = await self._read_state()
+        keepers = [*self.checkpoint.keepers, *state.keepers.values()]
+        return await asyncio.to_thread(self._instance_check.count_other_records, keepers, state)
+
+    def claim_directory(self, state: StoreState) -> str | None:
+        """The servers of one directory exchange their counts and tokens, so they need one store."""
+        if self._instance_check.is_former_primary(state):
+            self.database.abandon_host()
+            return (
+                f"a failover has replaced this PostgreSQL, which has timeline {state.timeline}. "
+                "Stop it. If it is meant to be the store, stop every server and start them again"
+            )
+        # On a full or read-only disk, the server confirms no write anyway.
+        with contextlib.suppress(OSError):
+            self.directory.lock_instance(state.instance)
+        if self._instance_check.is_trusted(state) or not self.directory.has_other_instance(
+            state.instance
+        ):
+            return None
+        self.directory.unlock_instance()
+        return (
+            f"a running server uses the acknowledgement log {self.directory.path} with another "
+            "store. To move to this store, stop every server of that one. If this is meant to be "
+            "another store, start this server with another --log-dir"
+        )
+
+    async def record_rollback(self, state: StoreState) -> None:
+        await self._instance_check.record_rollback(self.database, state, self.checkpoint.keepers)
+
+    def list_restored_directories(self, state: StoreState) -> list[LogDirectory]:
+        return self._instance_check.list_restored_directories(state)
 
     def list_awaited_servers(self, state: StoreState) -> list[str]:
         return list(map(counts.describe_keeper, state.list_unchecked_keepers()))
@@ -117,14 +152,16 @@ class LogKeeper(AcknowledgementLog):
         if self.state is not None and self.state.timeline != state.timeline:
             # A scrub may be waiting for the previous primary.
             self._scrub_database.interrupt_calls(minimum_seconds=0)
-        self._check_count += state.is_asynchronous
+        if self.get_write_error() is None:
+            is_counted = state.is_asynchronous
+            self._check_count = self._check_count + 1 if is_counted else state.command_record_count
         keeper = Keeper(
             *(server.id, self.directory.id, server.name, state.timeline * state.is_asynchronous),
             *(self._check_count, self._scrubbed_mark or ""),
             *(str(self.directory.path), state.instance),
         )
         state = await self._instance_check.check_instance(
-            self.database, state, keeper, self.checkpoint.keepers
+            self.database, state, self.checkpoint.keepers
         )
         others = [other for other in state.keepers.values() if other.server_id != server.id]
         self._absence_times = {
@@ -132,32 +169,45 @@ class LogKeeper(AcknowledgementLog):
             for other in others
             if other.server_id not in state.server_ids
         }
-        replaced_ids = {
-            other.server_id
-            for other in others
-            if other.name == server.name
-            or (
-                other.store_instance in ("", state.instance)
-                and (
-                    now - self._absence_times.get(other.server_id, now) > _ABSENCE_SECONDS
-                    if other.timeline in ("", state.timeline)
-                    else other.directory_id == self.directory.id
-                )
-            )
+        unchecked = state.list_unchecked_keepers()
+        absences = {
+            k: now - self._absence_times.get(k.server_id, now) for k in others if k not in unchecked
         }
+        replaced_ids = {k.server_id for k, s in absences.items() if self._is_obsolete(k, state, s)}
+        dead_ids = [
+            other.server_id
+            for other, seconds in absences.items()
+            if seconds > _ABSENCE_SECONDS
+            and other.store_instance == state.instance
+            and other.timeline in ("", state.timeline)
+        ]
         kept = {other.server_id: other for other in others if other.server_id not in replaced_ids}
-        remembered = [other._replace(check_count=0) for other in (*kept.values(), keeper)]
+        remembered = sorted(other._replace(check_count=0) for other in (*kept.values(), keeper))
         self.checkpoint = msgspec.structs.replace(self.checkpoint, keepers=remembered)
-        if not replaced_ids and state.keepers.get(server.id) == keeper:
+        if not replaced_ids and not dead_ids and state.keepers.get(server.id) == keeper:
             return state
 
         def update_keeper(transaction: Transaction) -> None:
-            if counts.read_summary(transaction).timeline != state.timeline:
-                raise StoreUnavailableError("the store has failed over during its check")
+            summary = counts.read_summary(transaction)
+            if (summary.instance, summary.timeline) != (state.instance, state.timeline):
+                raise StoreUnavailableError("the store has restarted during its check")
             counts.update_keeper(transaction, keeper, replaced_ids)
+            counts.stop_keepers(transaction, dead_ids)
 
         await self.database.run_unguarded(Mode.WRITE, update_keeper)
         return state._replace(keepers=kept | {server.id: keeper})
+
+    def _is_obsolete(self, other: Keeper, state: StoreState, absence_seconds: float) -> bool:
+        """Return whether this log knows all counts of `other`, whose log the store has checked."""
+        has_same_log = other.directory_id == self.directory.id
+        if other.timeline not in ("", state.timeline):
+            return has_same_log
+        if has_same_log and (other.is_stopped or other.name == self._server.name):
+            return True
+        if other.name == self._server.name:
+            # This server no longer has that log, unless another machine has the same name.
+            return other.server_id not in state.server_ids
+        return absence_seconds > (_STOPPED_SECONDS if other.store_instance else _ABSENCE_SECONDS)
 
     async def has_issued_run(self, run_id: str) -> bool:
         if self._has_checksum(run_id):
@@ -221,11 +271,22 @@ class LogKeeper(AcknowledgementLog):
         is_copy_needed = self._is_copy_needed(state, logged_counts)
         # A server of an earlier release writes rows without a record.
         has_earlier_release = not state.server_ids <= state.keepers.keys()
-        is_pending = is_copy_needed or has_earlier_release or not self._has_dropped_copies
+        self._has_seen_earlier_release |= has_earlier_release
+        is_pending = (
+            is_copy_needed or self._has_seen_earlier_release or not self._has_dropped_copies
+        )
         self.is_complete = self._next_scrub_time > 0 and not is_pending
         if not has_earlier_release:
+            if self._has_seen_earlier_release:
+                await index_recent_runs(self.database)
+                self._has_seen_earlier_release = False
+                await self.synchronize()
+                return
             self._last_uniform_time = time.monotonic()
-            if is_copy_needed:
+            if is_copy_needed and not self._has_space():
+                _LOGGER.warning("the copy of the store waits for space in %s", self.directory.path)
+                await asyncio.sleep(_SPACE_POLL_SECONDS)
+            elif is_copy_needed:
                 await self._copy_store_once()
             elif not self._has_dropped_copies:
                 if await self._read_earlier_run_ids() is None:
@@ -308,8 +369,11 @@ class LogKeeper(AcknowledgementLog):
         for segment_id in set(covered_ids) - self._examined_ids:
             if await self._scrub_segment(state, segment_id, logged_counts, set()):
                 return
-        if not self._examined_ids.issuperset(covered_ids):
+        self._are_heads_due |= not self._examined_ids.issuperset(covered_ids)
+        # A full disk has space for the heads only after the deletion.
+        if self._are_heads_due and self.get_write_error() is None:
             await self._record_heads()
+            self._are_heads_due = False
         self._examined_ids = set(covered_ids)
         for segment_id in covered_ids:
             path = self.directory.get_segment_path(segment_id)
@@ -380,9 +444,8 @@ class LogKeeper(AcknowledgementLog):
                 rows.read_following_rows,
                 *(table, condition, batch[-1] if batch else None, _COPY_ROW_COUNT),
             ):
-                if shutil.disk_usage(self.directory.path).free < _MIN_FREE_BYTES:
-                    await self._wait_for_space()
-                await self.database.run_until_available(Mode.WRITE, _record_batch, table, batch)
+                if not await self._copy_batch(table, batch):
+                    return
         later_counts = await asyncio.to_thread(self._count_confirmed_records)
         required |= {i: n for i, n in later_counts.items() if n != earlier_counts.get(i)}
         covered = {segment.id: segment.record_count for segment in state.segments.values()}
@@ -406,10 +469,19 @@ class LogKeeper(AcknowledgementLog):
         write_file = self.directory.write_earlier_run_ids
         await asyncio.to_thread(write_file, self.identity or "", b"\n".join(run_ids))
 
-    async def _wait_for_space(self) -> None:
-        while shutil.disk_usage(self.directory.path).free < _MIN_FREE_BYTES:
-            _LOGGER.warning("the copy of the store waits for space in %s", self.directory.path)
-            await asyncio.sleep(_MIN_SCRUB_PAUSE_SECONDS)
+    async def _copy_batch(self, table: str, batch: list[Columns]) -> bool:
+        """Return False without space. A wait would delay the deletions that free it."""
+
+        async def record_batch() -> bool:
+            if has_space := self._has_space():
+                await self.database.run(Mode.WRITE, _record_batch, table, batch)
+            return has_space
+
+        return await retry_until_available(record_batch)
+
+    def _has_space(self) -> bool:
+        free_bytes = shutil.disk_usage(self.directory.path).free
+        return free_bytes >= _MIN_FREE_BYTES and self.get_write_error() is None
 
     def _set_copy(self, copy: StoreCopy) -> None:
         self.checkpoint = msgspec.structs.replace(self.checkpoint, copy=copy)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import itertools
 import logging
 import time
 from collections.abc import Callable, Collection
@@ -12,7 +13,7 @@ from typing import TypeVar
 import msgspec
 
 from retrycheck.client.names import generate_run_id
-from retrycheck.service.storage.acknowledgements import counts, merging
+from retrycheck.service.storage.acknowledgements import counts, identities, merging
 from retrycheck.service.storage.acknowledgements.counts import Counts, Segment, StoreState, Summary
 from retrycheck.service.storage.acknowledgements.directory import Checkpoint, LogDirectory
 from retrycheck.service.storage.acknowledgements.memory import (
@@ -27,8 +28,10 @@ from retrycheck.service.storage.acknowledgements.recording import (
 )
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.migrations import migrate_schema
+from retrycheck.service.storage.policies import restore_policies
 from retrycheck.service.storage.run_index import HiddenRunsError
 from retrycheck.service.storage.sqlite_files import rebuild_file
+from retrycheck.service.storage.tokens import repeat_revocations
 from retrycheck.service.storage.transactions import (
     DataLossError,
     MalformedFileError,
@@ -54,7 +57,7 @@ class AcknowledgementLog:
 
     def __init__(self, database: Database, path: Path, writer: str, is_required: bool) -> None:
         self.database = database
-        self.directory = LogDirectory(path)
+        self.directory = LogDirectory(path, database.location)
         self.checkpoint = Checkpoint()
         self.state: StoreState | None = None
         self.repaired_row_count = 0
@@ -68,6 +71,8 @@ class AcknowledgementLog:
         self._synchronization_lock = asyncio.Lock()
         self._synchronization_time = 0.0
         self._last_merge: tuple[list[Segment], float] = ([], 0.0)
+        # The tables whose indexes the current repair has rebuilt. It can take several attempts.
+        self._rebuilt_tables: set[str] = set()
         self._repairs: set[asyncio.Task[None]] = set()
         database.guard = self
 
@@ -77,6 +82,13 @@ class AcknowledgementLog:
 
     def close(self) -> None:
         self.recorder.close()
+        self.directory.unlock_instance()
+
+    def get_write_error(self) -> str | None:
+        return self.recorder.get_write_error()
+
+    def is_checking(self) -> bool:
+        return self.recorder.summary is None or self.loss is not None
 
     def run_transaction(
         self, session: Session, mode: Mode, function: Callable[[Transaction], _Result]
@@ -140,6 +152,17 @@ class AcknowledgementLog:
         is_lasting = time.monotonic() >= self._loss_time + _LOSS_DELAY_SECONDS
         return self.loss if is_lasting or not self._own_segment.is_required else None
 
+    def claim_directory(self, state: StoreState) -> str | None:
+        """Return why this process must not use its directory with the store of `state`, if so."""
+        raise NotImplementedError
+
+    async def record_rollback(self, state: StoreState) -> None:
+        """A server makes the store wait here for the other logs."""
+
+    def list_restored_directories(self, state: StoreState) -> list[LogDirectory]:
+        """A server returns here the other logs from which it completes a restore."""
+        return []
+
     async def announce_check(self, state: StoreState) -> StoreState:
         """A server declares here that the store has all of its log."""
         return state
@@ -149,8 +172,8 @@ class AcknowledgementLog:
         return []
 
     def list_awaited_servers(self, state: StoreState) -> list[str]:
-        """A server describes here the logs without which it cannot trust the store."""
-        return []
+        """Describe the logs without which this process cannot trust the store."""
+        raise NotImplementedError
 
     async def _repair_store(self, error: RepairNeededError) -> None:
         if isinstance(error, HiddenRunsError):
@@ -183,15 +206,28 @@ class AcknowledgementLog:
         logged_counts = await asyncio.to_thread(self._read_directory)
         other_segments = await self.find_other_records()
         state = await self._read_state()
-        if all(identity.id != self.identity for identity in state.identities):
-            if await self._select_identity():
+        if conflict := await asyncio.to_thread(self.claim_directory, state):
+            self.recorder.summary = None
+            self._set_loss(conflict)
+            return
+        if not self._has_identities(state):
+            if await self._select_identity(state):
                 await self._synchronize_store()
             return
+        restored_directories = self.list_restored_directories(state)
+        for directory, identity in itertools.product(restored_directories, state.identities):
+            self._add_other_checkpoint(
+                await asyncio.to_thread(directory.read_checkpoint, identity.id)
+            )
         known_segments = _combine_segments(
             self.checkpoint.segments, {s.id: s for s in other_segments}
         )
         self.checkpoint = msgspec.structs.replace(self.checkpoint, segments=known_segments)
         if missing := self._list_missing_segments(state, logged_counts):
+            self.recorder.summary = None
+            # A log that returns after an accepted loss is no evidence of another loss.
+            if state.accepted_loss_count <= self.checkpoint.accepted_loss_count:
+                await self.record_rollback(state)
             await database.run_unguarded(Mode.WRITE, counts.expect_records, missing)
             state = await self._read_state()
         if retired := state.list_expected_retired_segments():
@@ -201,38 +237,74 @@ class AcknowledgementLog:
             state = await self._read_state()
         if self._is_merge_due(state):
             self.repaired_row_count += await merging.merge_missing_records(
-                database, self.directory, state, self.checkpoint.copy
+                database,
+                [self.directory, *restored_directories],
+                *(state, self.checkpoint.copy, self._rebuilt_tables),
             )
             state = await self._read_state()
             self._last_merge = (_list_incomplete_segments(state), time.monotonic())
         if state.accepted_loss_count > self.checkpoint.accepted_loss_count:
             # The files of a head that another server wrote can be among what was lost.
+            projects = self.recorder.memory.list_complete_tables()["projects"]
+            await database.run_unguarded(Mode.WRITE, restore_policies, projects)
             self.recorder.memory.forget_projects()
         await self._compare_memory(
             ["tokens"] if state.list_losses() else [*COMPLETE_TABLES, "runs"]
         )
-        known_segments = _combine_segments(self.checkpoint.segments, state.segments)
-        self.recorder.earliest_segment_time = state.retirement_time
-        self.checkpoint = msgspec.structs.replace(
-            self.checkpoint,
-            segments={i: s for i, s in known_segments.items() if not state.is_retired(i)},
-            rows=self.recorder.memory.list_complete_tables(),
-            accepted_loss_count=max(state.accepted_loss_count, self.checkpoint.accepted_loss_count),
-        )
-        if self.checkpoint != self._written_checkpoint:
-            assert self.identity is not None
-            await asyncio.to_thread(self.directory.write_checkpoint, self.identity, self.checkpoint)
-            self._written_checkpoint = self.checkpoint
+        self._remember_state(state)
+        await self._save_checkpoint()
         if self._list_missing_segments(state, logged_counts):
             raise StoreUnavailableError("the store has lost commits during its repair")
         self.state = state = await self.announce_check(state)
+        await self._save_checkpoint()
+        self._rebuilt_tables.clear()
         record_count = sum(segment.record_count for segment in state.segments.values())
         summary = Summary(
-            state.timeline, state.identities[0].id, state.retirement_time, record_count, True
+            state.instance,
+            state.timeline,
+            state.identities[0].id,
+            state.retirement_time,
+            record_count,
+            True,
         )
         awaited_servers = self.list_awaited_servers(state)
-        self.recorder.summary = None if awaited_servers else summary
+        self.recorder.summary = None if awaited_servers or state.list_losses() else summary
         self._set_loss(_describe_losses(state.list_losses(), awaited_servers))
+
+    def _has_identities(self, state: StoreState) -> bool:
+        stored = {identity.id: identity.accepted_loss_count for identity in state.identities}
+        return self.identity in stored and all(
+            stored.get(identity.id, -1) >= identity.accepted_loss_count
+            for identity in self.checkpoint.identities
+        )
+
+    def _remember_state(self, state: StoreState) -> None:
+        known = self.checkpoint
+        known_segments = _combine_segments(known.segments, state.segments)
+        self.recorder.earliest_segment_time = state.retirement_time
+        # A restore into a running store adds an identity, with rows that this log lacks.
+        is_restored = 0 < len(known.identities) < len(state.identities)
+        self.checkpoint = msgspec.structs.replace(
+            known,
+            segments={i: s for i, s in known_segments.items() if not state.is_retired(i)},
+            rows=self.recorder.memory.list_complete_tables(),
+            copy=msgspec.structs.replace(known.copy, finished_at=0.0)
+            if is_restored
+            else known.copy,
+            accepted_loss_count=max(state.accepted_loss_count, known.accepted_loss_count),
+            identities=[identity._replace(damage_mark="") for identity in state.identities],
+        )
+
+    async def _save_checkpoint(self) -> None:
+        """A full disk must not end the synchronization, from which a server learns of a backup."""
+        checkpoint, identity = self.checkpoint, self.identity
+        assert identity is not None
+        if self.get_write_error() is not None:
+            await asyncio.to_thread(self.recorder.test_directory)
+        if checkpoint != self._written_checkpoint:
+            with contextlib.suppress(StoreUnavailableError):
+                await asyncio.to_thread(self.recorder.write_checkpoint, identity, checkpoint)
+                self._written_checkpoint = checkpoint
 
     def _is_merge_due(self, state: StoreState) -> bool:
         """A merge that has left records missing is repeated only now and then."""
@@ -256,19 +328,27 @@ class AcknowledgementLog:
             await self.database.run_unguarded(Mode.WRITE, migrate_schema)
         return await self.database.run_unguarded(Mode.READ, counts.read_state)
 
-    async def _select_identity(self) -> bool:
+    async def _select_identity(self, state: StoreState) -> bool:
         self.recorder.summary = None
         own_id = self.identity or self.directory.find_identity()
-        identity = await self.database.run_unguarded(Mode.WRITE, counts.select_identity, own_id)
+        log_time = await asyncio.to_thread(
+            self.directory.get_use_time, own_id or "", state.instance
+        )
+        identity = await self.database.run_unguarded(
+            Mode.WRITE, identities.select_identity, own_id, self.checkpoint.identities, log_time
+        )
         if identity is None:
             self._set_loss(
                 f"the store lacks everything in the acknowledgement log of "
-                f"{self._own_segment.writer}, and has other runs. If it is meant to be another "
-                "store, start that process with another --log-dir"
+                f"{self._own_segment.writer}, and has another history. To rebuild the store of "
+                "that log, give the servers an empty one. If this is meant to be another store, "
+                "start that process with another --log-dir"
             )
             return False
         if own_id not in (None, identity):
             _LOGGER.warning("a restore has discarded the writes in %s", self.directory.path)
+            tokens = self.recorder.memory.list_complete_tables()["tokens"]
+            await self.database.run_unguarded(Mode.WRITE, repeat_revocations, tokens)
             await asyncio.to_thread(self._discard_log, str(own_id))
         self.recorder.identity = identity
         return True
@@ -276,6 +356,7 @@ class AcknowledgementLog:
     def _discard_log(self, identity: str) -> None:
         self.recorder.close()
         self.directory.set_aside_files(identity)
+        self.recorder.identity = None
         self.checkpoint, self._written_checkpoint, self.recorder.memory = (
             Checkpoint(),
             None,
@@ -292,23 +373,36 @@ class AcknowledgementLog:
         logged_counts = self._count_confirmed_records()
         saved, known = self.directory.read_checkpoint(self.identity), self.checkpoint
         if saved != self._written_checkpoint:
-            is_current = saved.accepted_loss_count >= known.accepted_loss_count
-            if saved.accepted_loss_count > known.accepted_loss_count:
-                self.recorder.memory.forget_projects()
-            self.recorder.memory.add_rows(
-                saved.rows if is_current else {}, should_replace_equal=False
-            )
-            self.checkpoint = Checkpoint(
-                _combine_segments(saved.segments, known.segments),
-                known.rows,
-                max(saved.copy, known.copy, key=lambda copy: copy.finished_at),
-                max(saved.accepted_loss_count, known.accepted_loss_count),
-                known.keepers or saved.keepers,
+            self._add_checkpoint(saved)
+            self.checkpoint = msgspec.structs.replace(
+                self.checkpoint,
+                copy=max(saved.copy, known.copy, key=lambda copy: copy.finished_at),
+                keepers=known.keepers or saved.keepers,
+                identities=known.identities or saved.identities,
             )
         if self._written_checkpoint is None:
             self._remember_recent_records(logged_counts)
         self._written_checkpoint = saved
         return logged_counts
+
+    def _add_checkpoint(self, other: Checkpoint) -> None:
+        known, memory = self.checkpoint, self.recorder.memory
+        if other.accepted_loss_count > known.accepted_loss_count:
+            memory.forget_projects()
+        is_current = other.accepted_loss_count >= known.accepted_loss_count
+        tokens = {"tokens": other.rows.get("tokens", [])}
+        memory.add_rows(other.rows if is_current else tokens, should_replace_equal=False)
+        self.checkpoint = msgspec.structs.replace(
+            known,
+            segments=_combine_segments(other.segments, known.segments),
+            accepted_loss_count=max(other.accepted_loss_count, known.accepted_loss_count),
+        )
+
+    def _add_other_checkpoint(self, other: Checkpoint) -> None:
+        """The log of another directory also knows the servers that started after a backup."""
+        self._add_checkpoint(other)
+        keepers = {k.server_id: k for k in (*other.keepers, *self.checkpoint.keepers)}
+        self.checkpoint = msgspec.structs.replace(self.checkpoint, keepers=list(keepers.values()))
 
     def _remember_recent_records(self, logged_counts: Counts) -> None:
         """The checkpoint has no runs, and lags by under a second. The scrub reads the rest."""
@@ -330,9 +424,7 @@ class AcknowledgementLog:
             count = max(
                 segment.record_count * segment.is_required, logged_counts.get(segment_id, 0)
             )
-            stored = state.segments.get(segment_id, self._own_segment)
-            is_missing = count > max(stored.record_count, stored.expected_count)
-            if is_missing and not state.is_retired(segment_id):
+            if state.lacks_records(segment_id, count):
                 missing.append(segment._replace(record_count=0, expected_count=count))
         return missing
 
@@ -382,7 +474,8 @@ def _describe_losses(known_losses: list[str], possible_losses: list[str]) -> str
         + "; ".join(losses[:3])
         + f"; and {len(losses) - 3} more" * (len(losses) > 3)
         + ". It continues once a server with that log runs, after `retrycheck admin restore` of a "
-        "backup that has them, or after `retrycheck admin accept-loss`"
+        "backup that has them, or after `retrycheck admin accept-loss`. A copy, as for staging, "
+        "needs `retrycheck admin restore --discard-later-writes`"
     )
 
 

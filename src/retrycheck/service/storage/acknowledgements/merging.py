@@ -3,12 +3,12 @@
 import asyncio
 import functools
 import logging
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import IO
 
 from retrycheck.service.storage import backup
-from retrycheck.service.storage.acknowledgements import counts, rows, segments
+from retrycheck.service.storage.acknowledgements import counts, identities, rows, segments
 from retrycheck.service.storage.acknowledgements.counts import Segment, StoreState
 from retrycheck.service.storage.acknowledgements.directory import LogDirectory, StoreCopy
 from retrycheck.service.storage.acknowledgements.recording import Columns, TableRows
@@ -44,10 +44,15 @@ def read_segment(directory: LogDirectory, segment_id: str, numbers: range) -> tu
 
 
 async def merge_missing_records(
-    database: Database, directory: LogDirectory, state: StoreState, copy: StoreCopy
+    database: Database,
+    directories: Sequence[LogDirectory],
+    state: StoreState,
+    copy: StoreCopy,
+    rebuilt_tables: set[str],
 ) -> int:
     """Supply the expected records from local files. Return the number of restored rows."""
-    row_count, segments_by_id, rebuilt_tables = 0, dict(state.segments), set[str]()
+    row_count, segments_by_id = 0, dict(state.segments)
+    merge_batch = functools.partial(_merge_batch, identity=state.identities[0].id)
 
     def list_incomplete_segments() -> list[Segment]:
         return [s for s in segments_by_id.values() if s.expected_count > s.record_count]
@@ -55,19 +60,21 @@ async def merge_missing_records(
     async def raise_count(segment: Segment, count: int) -> None:
         if count > segment.record_count:
             raised = segments_by_id[segment.id] = segment._replace(record_count=count)
-            await database.run_unguarded(Mode.WRITE, _raise_count, state.timeline, raised)
+            await database.run_unguarded(Mode.WRITE, _raise_count, state, raised)
 
     async def merge_local_files() -> None:
         nonlocal row_count
         for segment in list_incomplete_segments():
             numbers = range(segment.record_count + 1, segment.expected_count + 1)
+            holders = (d for d in directories if d.get_segment_path(segment.id).exists())
+            directory = next(holders, directories[0])
             logged, first_absent = await asyncio.to_thread(
                 read_segment, directory, segment.id, numbers
             )
             for batch in _iter_batches(logged):
                 if state.can_have_stale_indexes():
                     await rebuild_tables(database, batch, rebuilt_tables)
-                row_count += await _write_batch(database, rows.merge_rows, batch, rebuilt_tables)
+                row_count += await _write_batch(database, merge_batch, batch, rebuilt_tables)
             await raise_count(segment, first_absent - 1)
         empty = Segment("", "", "", 0)
         required = {i: count for i, count in copy.required.items() if not state.is_retired(i)}
@@ -103,26 +110,27 @@ async def merge_recorded_backups(
     return row_count
 
 
-def can_merge_backup(state: StoreState, identities: set[str]) -> bool:
-    """A backup of an earlier release has no identity. It can supply that release's lost rows."""
-    if not identities:
-        return bool(_list_lost_unlogged(state))
-    return any(identity.id in identities for identity in state.identities)
-
-
-def _list_lost_unlogged(state: StoreState) -> list[Segment]:
+async def can_merge_backup(database: Database, state: StoreState, file: IO[bytes]) -> bool:
+    """A backup of an earlier release has no identity, but shares a token with its store."""
+    if backup_ids := await asyncio.to_thread(backup.read_identities, file):
+        return any(identity.id in backup_ids for identity in state.identities)
     unlogged = (s for s in state.segments.values() if s.directory_id == counts.UNLOGGED_DIRECTORY)
-    return [segment for segment in unlogged if segment.expected_count > segment.record_count]
+    if not any(segment.expected_count > segment.record_count for segment in unlogged):
+        return False
+    digests = await asyncio.to_thread(backup.read_token_digests, file)
+    return bool(await database.run_unguarded(Mode.READ, rows.read_rows, "tokens", digests))
 
 
 async def merge_backup(
     database: Database, state: StoreState, file: IO[bytes], rebuilt_tables: set[str]
 ) -> int:
-    """Restore what a store with the identity of the backup lacks. Return the number of rows."""
-    identities = await asyncio.to_thread(backup.read_identities, file)
-    if not can_merge_backup(state, identities):
+    """Restore what a store with the identity of the backup lacks. Return the number of rows.
+
+    A backup of an earlier release has no counts, so it cannot show that no row is left missing.
+    """
+    if not await can_merge_backup(database, state, file):
         raise StoreError("the backup is of another store")
-    row_count = 0
+    row_count, identity = 0, state.identities[0].id
     deferred: TableRows = {"projects": [], "components": [], "log_segments": []}
     batches = backup.iter_tables(file)
     while batch := await asyncio.to_thread(next, batches, None):
@@ -130,16 +138,14 @@ async def merge_backup(
         if table in deferred:
             deferred[table] += table_rows
         elif table in rows.TABLE_KEYS:
-            row_count += await repair_rows(database, {table: table_rows}, rebuilt_tables)
+            row_count += await repair_rows(database, {table: table_rows}, rebuilt_tables, identity)
     for project in deferred["projects"]:
         components = (row for row in deferred["components"] if row["project"] == project["name"])
         project["components"] = sorted(components, key=lambda row: str(row["name"]))
     if projects := deferred["projects"]:
-        row_count += await repair_rows(database, {"projects": projects}, rebuilt_tables)
-    backed_up = list(map(backup.convert_segment, deferred["log_segments"]))
-    if not identities:
-        backed_up = [s._replace(record_count=s.expected_count) for s in _list_lost_unlogged(state)]
-    await database.run_unguarded(Mode.WRITE, _raise_count, state.timeline, *backed_up)
+        row_count += await repair_rows(database, {"projects": projects}, rebuilt_tables, identity)
+    backed_up = map(backup.convert_segment, deferred["log_segments"])
+    await database.run_unguarded(Mode.WRITE, _raise_count, state, *backed_up)
     return row_count
 
 
@@ -191,18 +197,25 @@ async def _write_batch(
         raise StoreUnavailableError(f"a damaged table is not yet rebuilt: {error}") from error
 
 
+def _merge_batch(transaction: Transaction, batch: TableRows, identity: str | None) -> int:
+    # Concurrent repairs would each hold a read lock that the other's table lock waits for.
+    transaction.lock_schema()
+    identities.verify_identity(transaction, identity)
+    return rows.merge_rows(transaction, batch)
+
+
 def _repair_batch(transaction: Transaction, batch: TableRows, identity: str | None) -> int:
-    identities = {stored for (stored,) in transaction.query("SELECT id FROM store_identities")}
-    if identity is not None and identities and identity not in identities:
-        return 0
-    if row_count := rows.merge_rows(transaction, batch):
+    if row_count := _merge_batch(transaction, batch, identity):
         counts.revoke_backups(transaction)
     return row_count
 
 
-def _raise_count(transaction: Transaction, timeline: str, *merged: Segment) -> None:
-    if counts.read_summary(transaction).timeline != timeline:
-        raise StoreUnavailableError("the store has failed over during its repair")
+def _raise_count(transaction: Transaction, state: StoreState, *merged: Segment) -> None:
+    transaction.lock_schema()
+    summary = counts.read_summary(transaction)
+    if (summary.timeline, summary.instance) != (state.timeline, state.instance):
+        raise StoreUnavailableError("the store has restarted or failed over during its repair")
+    identities.verify_identity(transaction, state.identities[0].id)
     counts.merge_counts(transaction, merged)
 
 

@@ -3,12 +3,12 @@
 import contextlib
 import threading
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from typing import TypeVar
 
 from retrycheck.service.storage.acknowledgements import counts, rows, segments
 from retrycheck.service.storage.acknowledgements.counts import Segment, Summary
-from retrycheck.service.storage.acknowledgements.directory import LogDirectory
+from retrycheck.service.storage.acknowledgements.directory import Checkpoint, LogDirectory
 from retrycheck.service.storage.acknowledgements.memory import (
     MemoryVerifier,
     RowMemory,
@@ -31,6 +31,8 @@ from retrycheck.service.storage.transactions import (
 
 # A merge holds one segment in memory.
 _SEGMENT_BYTES = 16 * 2**20
+# After a failed write, the disk counts as usable once it takes this much more than that write.
+_SPARE_BYTES = 2**18
 
 _Result = TypeVar("_Result")
 
@@ -50,6 +52,39 @@ class Recorder:
         self._writer: segments.SegmentWriter | None = None
         # Held from a record until its confirmation, so that the counts follow the commits.
         self._writer_lock = threading.Lock()
+        self._write_error: str | None = None
+        self._failed_byte_count = 0
+        # When each write to the directory began that has not returned.
+        self._write_start_times: dict[object, float] = {}
+
+    def get_write_error(self) -> str | None:
+        """Return why the directory takes no writes, if that is so."""
+        start_time = min(self._write_start_times.copy().values(), default=time.monotonic())
+        if time.monotonic() - start_time > TRANSACTION_TIMEOUT_SECONDS:
+            return f"the acknowledgement log {self._directory.path}: a write does not return"
+        return self._write_error
+
+    def test_directory(self) -> None:
+        """Clear the write error if the directory takes writes again."""
+        with contextlib.suppress(StoreUnavailableError), self._track_write():
+            self._directory.verify_space(self._failed_byte_count + _SPARE_BYTES)
+            self._write_error, self._failed_byte_count = None, 0
+
+    def write_checkpoint(self, identity: str, checkpoint: Checkpoint) -> None:
+        with self._track_write():
+            self._directory.write_checkpoint(identity, checkpoint)
+
+    @contextlib.contextmanager
+    def _track_write(self) -> Iterator[None]:
+        self._write_start_times[key := object()] = time.monotonic()
+        try:
+            yield
+        except OSError as cause:
+            error = convert_file_error(self._directory, cause)
+            self._write_error = str(error)
+            raise error from cause
+        finally:
+            del self._write_start_times[key]
 
     def run_transaction(
         self, session: Session, mode: Mode, function: Callable[[Transaction], _Result]
@@ -100,7 +135,7 @@ class Recorder:
         self.memory.add_rows(observed)
         self.memory.add_rows(record)
         summary = summary._replace(record_count=summary.record_count + bool(record))
-        if (latest := self.summary) and latest[:3] == summary[:3]:
+        if (latest := self.summary) and latest[:4] == summary[:4]:
             self.summary = max(latest, summary)
         return result
 
@@ -117,30 +152,29 @@ class Recorder:
 
     def _append_record(self, transaction: Transaction, record: TableRows) -> None:
         assert self.identity is not None
-        try:
-            if self._writer is not None and self._writer.get_byte_count() >= _SEGMENT_BYTES:
-                self._close_segment()
+        if self._writer is not None and self._writer.get_byte_count() >= _SEGMENT_BYTES:
+            self._close_segment()
+        with self._track_write():
             writer = self._writer = self._writer or self._directory.create_segment(
                 self.identity, self.earliest_segment_time
             )
-            segment = self._own_segment._replace(
-                id=writer.path.stem, record_count=writer.record_count
-            )
-            if not counts.count_record(transaction, segment):
-                raise RepairNeededError("the store has lost commits of this process")
-            writer.append_record(record)
-        except OSError as error:
-            if self._writer is not None and not self._writer.record_count:
-                self._writer.path.unlink(missing_ok=True)
-            self._close_segment()
-            raise convert_file_error(self._directory, error) from error
+        segment = self._own_segment._replace(id=writer.path.stem, record_count=writer.record_count)
+        if not counts.count_record(transaction, segment):
+            raise RepairNeededError("the store has lost commits of this process")
+        with self._track_write():
+            try:
+                writer.append_record(record)
+            except OSError:
+                self._failed_byte_count = max(self._failed_byte_count, writer.last_record_bytes)
+                self._close_segment()
+                if not writer.record_count:
+                    writer.path.unlink(missing_ok=True)
+                raise
 
     def _confirm_record(self) -> None:
         assert self._writer is not None
-        try:
+        with self._track_write():
             self._writer.confirm_record()
-        except OSError as error:
-            raise convert_file_error(self._directory, error) from error
 
     def _close_segment(self) -> None:
         writer, self._writer = self._writer, None
@@ -157,9 +191,7 @@ def _check_summary(summary: Summary, expected: Summary | None) -> None:
     if (
         expected is None
         or not summary.is_complete
-        or summary.timeline != expected.timeline
-        or summary.identity != expected.identity
-        or summary.retirement_time != expected.retirement_time
+        or summary[:4] != expected[:4]
         or summary.record_count < expected.record_count
     ):
         raise RepairNeededError("the store may have lost commits, and is being checked")

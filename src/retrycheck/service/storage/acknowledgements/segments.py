@@ -28,7 +28,7 @@ class SegmentWriter:
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        self.record_count = 0
+        self.record_count = self.last_record_bytes = 0
         self._file = open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb", 0)  # noqa: SIM115
         fcntl.flock(self._file, fcntl.LOCK_EX)
         adopt_owner(path, path.parent)
@@ -38,7 +38,9 @@ class SegmentWriter:
         return self._file.tell()
 
     def append_record(self, rows: TableRows) -> None:
-        self._write_entry(zstandard.compress(msgspec.msgpack.encode(rows), 1))
+        content = zstandard.compress(msgspec.msgpack.encode(rows), 1)
+        self.last_record_bytes = len(content)
+        self._write_entry(content)
 
     def confirm_record(self) -> None:
         self._write_entry(b"")

@@ -1,0 +1,62 @@
+# One rule for which store a server may serve
+
+## The problem
+
+Kills, pauses and cuts lost nothing in 5,566 recorded runs, but an operator's procedures did. Nine scripts of an independent test, by a model, lost a confirmed write or stopped an intact store.
+Each had the same cause: whether a log belongs to a store, and whether the store has all of it, was inferred from something that a backup copies or omits.
+
+| Inferred from | What went wrong |
+|---|---|
+| The log's default path, which depends on the URL | [A move dropped every write after the backup](bug-move-dropped-later-writes.md) |
+| The rows of `log_keepers`, which a backup omitted | [A new server answered from the backup](bug-new-server-answered-from-backup.md) |
+| A shared directory | [Two stores confirmed writes](bug-rolling-move-served-two-stores.md) |
+| The identity, which a backup copies | [`admin` on a copy changed production](bug-admin-changed-another-store.md) |
+| The flag `is_reset`, which a backup copies | [A plain restore discarded a log](bug-plain-restore-discarded-log.md) |
+| One identity of two | [A restored store could not be rebuilt](bug-restored-store-could-not-be-rebuilt.md) |
+| The name of a server | [A failover did not wait for its log](bug-failover-did-not-await-a-log.md) |
+
+## The rule
+
+A server answers only from a store that has every confirmed write of its history, or that an operator has set back explicitly. Two questions decide that, for servers and for `admin`.
+
+1. **Is it this history?** The store has one of the identities that the log has seen (`identities.py`). Otherwise it must be empty, or have been reset after the log was last used.
+2. **Has it every log?** Each row of `log_keepers` names this instance of the store (`instances.py`). A backup and every checkpoint keep those rows. A restore, or any evidence of a rollback,
+   marks them so that no timeout, name or other server can confirm them: only the log itself, or `accept-loss`.
+
+A directory is also locked for the instance that its servers use, so it never serves two stores.
+
+## Options
+
+| Question | Rejected | Chosen, and why |
+|---|---|---|
+| Tell a staging copy from a move? | "The original's servers still run on this machine, so this is a copy." A move that starts the new server first looks the same, and would lose the writes in between. On another machine nothing differs at all | The operator says it: a copy needs `--discard-later-writes`. This changes a documented procedure, and the script that showed the fault of `admin` needs that option now |
+| A default directory that does not depend on the URL? | It would move the logs of existing deployments, and two stores of one machine would share it | The backup names each log's path, and a server merges those that it can read and that no other store uses |
+| Where do the rows go in a backup? | A further table, or a new schema: 0.2.0 would refuse the file after a downgrade | The header, whose unknown members 0.2.0 ignores. For its own backups, the writers of recent segments stand in |
+| A server that stopped cleanly? | Deleting its row: a backup of a stopped service then names nobody, and the service can continue after it. Keeping it for ever: each removed server blocks each later restore | Its row stays for an hour beside a running server, and counts only if the store is replaced. A server that ran through the replacement knows that it stayed down |
+| A running server after a restart of PostgreSQL? | Trusting it, as before: one that was cut off served a snapshot | It waits for the servers that the store lists as running. A failover changes the timeline, and still does not wait |
+
+## Wrong guesses
+
+- **The check twice a second suffices after a restart.** A publication passed in that half second, since the check of each transaction compared the timeline but not the start. It now has both.
+- **A log that was not written after a reset is obsolete.** An idle production log then looked obsolete to a staging copy. The time of its last use counts now.
+- **A checkpoint has the tokens of `admin` soon enough.** A test stopped the server 0.4 s after `create-token`, and lost the token with the store. `admin` now waits for a checkpoint on every kind of store.
+
+## What no rule can fix
+
+- A server that no backup, snapshot or started log has ever listed, or that was down for over an hour and then ran alone. The surviving disks have the same bytes with and without its writes.
+- A snapshot that is put back with a new timeline under synchronous replication, while a server is cut off and the only other one dies. That server sees an ordinary failover. The same holds for two old disks of the replicated store,
+  unless a log knows a later count: then the wait has no timeout.
+- A PostgreSQL that silently stops waiting for its standby reports the same settings as one that waits. To assume the worst would need an operator after each failover that kills a server.
+- After `accept-loss`, a returning log cannot add its publications: later ones were decided against a head without them.
+- Once a backup has let the servers delete their segments, the store and that backup are the only two copies. To keep a third would make each log as large as the store.
+
+## Cost
+
+- A restored store answers only when every listed server has started, or after `accept-loss`. That includes a backup of a stopped service that is restored on new machines.
+- If a server dies for good within about 11 s before PostgreSQL restarts, the running ones need `accept-loss`. Before, only starting ones did. An answer in that state can be wrong, so the refusal stays.
+- `admin` with a log of its own returns up to 0.5 s later. A server on an asynchronous PostgreSQL starts up to 1 s later, or 3 s beside a dead one.
+
+## Test
+
+`tests/service/test_operator_procedures.py` and `test_failovers.py` have the cases. `test_operator_sequences.py` runs seeded sequences of backups, restores, moves, resets, downgrades, lost logs, stops and kills
+on three servers, and compares every reply with a record.

@@ -1,0 +1,95 @@
+"""After an asynchronous failover, the store waits for each log that can have later writes."""
+
+import shutil
+
+import pytest
+
+from tests.service.test_lost_commits import AsynchronousPair, wait_for_refused_start
+from tests.support.acknowledged_writes import (
+    AcknowledgedWrites,
+    call_until_available,
+    create_model,
+    wait_for_loss,
+)
+from tests.support.api import Api
+from tests.support.cluster import get_metric, kill_process_tree, wait_until
+from tests.support.operators import HIDE_OTHER_LOGS
+
+
+class SeparateMachines(AsynchronousPair):
+    def start_server(self, index, **keywords):
+        return super().start_server(index, prelude=HIDE_OTHER_LOGS, **keywords)
+
+
+@pytest.fixture
+def pair(tmp_path):
+    with SeparateMachines(tmp_path) as pair:
+        yield pair
+
+
+def test_server_whose_start_the_standby_lacks_is_awaited(pair):
+    first, second = pair.servers
+    writes = AcknowledgedWrites(pair.deployment, first)
+    first.process.terminate()
+    first.process.wait()
+    pair.stop_replication()
+    (run_id,) = writes.write_runs(pair.start_server(0, predecessor=first), 1)
+    kill_process_tree(first.process.pid)
+    pair.fail_over()
+    wait_for_loss(second, writes.token, run_id)
+    assert f":{first.port} confirmed last" in pair.deployment.run_admin("status").stdout
+    pair.start_server(0, predecessor=first)
+    writes.verify_writes(second)
+
+
+def test_server_with_the_same_name_and_an_empty_log_ends_no_wait(pair, tmp_path):
+    first, second = pair.servers
+    writes = AcknowledgedWrites(pair.deployment, first)
+    pair.stop_replication()
+    kill_process_tree(second.process.pid)
+    writes.write_later_rows(first)
+    kill_process_tree(first.process.pid)
+    (tmp_path / "0").rename(tmp_path / "unmounted")
+    pair.fail_over()
+    for index, server in enumerate(pair.servers):
+        pair.start_server(index, predecessor=server, should_wait=False)
+    wait_until(lambda: f":{second.port}" not in wait_for_refused_start(first))
+    assert f":{first.port}" in wait_for_refused_start(first)
+    assert get_metric(first.url, "retrycheck_data_lost") == 1
+    kill_process_tree(first.process.pid)
+    shutil.rmtree(tmp_path / "0")
+    (tmp_path / "unmounted").rename(tmp_path / "0")
+    writes.verify_writes(pair.start_server(0, predecessor=first))
+
+
+def test_accepted_loss_keeps_a_policy_that_a_log_has(pair, tmp_path):
+    first, second = pair.servers
+    writes = AcknowledgedWrites(pair.deployment, first)
+    pair.stop_replication()
+    kill_process_tree(second.process.pid)
+    (path := tmp_path / "policy.yaml").write_text("tiers: {money: {require: [idempotency]}}")
+    assert pair.deployment.run_admin("set-policy", "freight", path).returncode == 0
+    pair.fail_over()
+    wait_for_loss(first, writes.token, next(iter(writes.reports)))
+    assert pair.deployment.run_admin("accept-loss").returncode == 0
+    call = Api(first.url, writes.token).call
+    _, project = call_until_available(call, "GET", "/v1/projects/{project}", project="freight")
+    assert list(project["policy"]["tiers"]) == ["money"]
+
+
+def test_server_does_not_return_to_a_former_primary(pair):
+    writes = AcknowledgedWrites(pair.deployment, pair.servers[0])
+    pair.stop_replication()
+    pair.fail_over()
+    for server in pair.servers:
+        writes.verify_writes(server)
+    pair.primary.start()
+    sessions = "pg_stat_activity WHERE application_name = 'retrycheck'"
+    pair.standby.query(f"SELECT pg_terminate_backend(pid) FROM {sessions}")
+    for server in pair.servers:
+        writes.verify_writes(server)
+    api = Api(pair.servers[0].url, writes.token)
+    body = {"files": {"a.yaml": create_model()}}
+    run_id = call_until_available(api.call, "POST", "/v1/runs", body)[1]["id"]
+    sql = f"SELECT count(*) FROM runs WHERE id = '{run_id}'"
+    assert (pair.primary.query(sql), pair.standby.query(sql)) == ([(0,)], [(1,)])
