@@ -13,12 +13,6 @@ from tests.support.runs import get_obligations, run_model
 @pytest.mark.parametrize(
     ("case", "suffix", "name", "code"),
     [
-        (
-            "sweeper_starts_after_retention",
-            "bug",
-            "dispatch.tender/idempotency",
-            "continuation-window",
-        ),
         ("callee_on_callers_member", "fix", "shop.checkout/recoverability", "callee-starts"),
     ],
 )

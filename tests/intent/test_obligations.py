@@ -170,7 +170,8 @@ def test_each_written_call_is_asked_once_and_the_suggestion_answers():
     edits = (loop, create_service("{call: psp, key: input.order_id}"))
     findings = find_obligation(*edits).findings
     assert [finding.target for finding in findings] == ["billing.charge", "shop.pay"]
-    pasted = {"pasted.yaml": "\n".join(findings[0].question.yaml_lines).encode()}
+    suggestion = "\n".join(findings[0].question.yaml_lines)
+    pasted = {"pasted.yaml": suggestion.replace("ENTITY", "order_id").encode()}
     report = LazyReport(render_files(build_files(*edits) | pasted))
     assert report.obligations["psp/once_per"].verdict == "proven"
 
@@ -208,7 +209,7 @@ def test_each_format_shows_the_question(tmp_path, format_name):
     content = render_files(build_files(), select=("psp/*",))
     assert write_report(tmp_path / "report", content, options=("--format", format_name)) == 3
     text = (tmp_path / "report").read_text()
-    assert "once_per: order_id" in text and "billing.yaml" in text
+    assert "once_per: ENTITY" in text and "such as order_id" in text and "billing.yaml" in text
 
 
 def test_proof_lists_once_per_step(tmp_path):

@@ -83,8 +83,6 @@ def _iter_goal_codes(slice_: Slice, proof: LocalResult) -> Iterator[AssumptionCo
 def _iter_fact_codes(slice_: Slice, proof: LocalResult) -> Iterator[AssumptionCode]:
     for fact in proof.consumed_facts:
         section, name, attribute = fact.path
-        if attribute == "retry_window" and name in slice_.continuations:
-            yield "continuation-window"
         if attribute == "handoff":
             yield "no-statement-in-flight"
         if (section, attribute) == ("topics", "ordering") and slice_.goal.order == "produced":

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from retrycheck.analysis.footprints import get_input_channel, get_output_channel, is_send
 from retrycheck.checker.guards import check_unsearched_behaviors
+from retrycheck.checker.limit_tests import collect_limit_tests
 from retrycheck.checker.message_cycles import has_endless_cycle
 from retrycheck.model.expressions import Constant
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
@@ -11,6 +12,7 @@ from retrycheck.model.steps import (
     If,
     PrefixRead,
     Step,
+    Write,
     get_step_target,
     iter_steps,
 )
@@ -41,7 +43,7 @@ def _iter_uncovered_executions(slice_: Slice) -> Iterator[str]:
     composition, operations = slice_.composition, list_operations(slice_)
     assert composition is not None
     runtimes = resolve_facts(slice_, "may")
-    roots = {name for item in composition.root_lists for name in item.operations}
+    roots = composition.root_operations
     for operation in operations:
         is_ordered = runtimes[operation.name].ordering.condition is not None
         if is_ordered and operation.name in roots and operation.topic in slice_.topics:
@@ -65,11 +67,17 @@ def _iter_unreached_steps(slice_: Slice, may: SearchResult) -> Iterator[str]:
     for operation in operations:
         name, steps = operation.name, list(iter_steps(operation.steps))
         has_limit = has_limits or any(isinstance(step, PrefixRead) for step in steps)
+        limit_tests = collect_limit_tests(slice_, operation)
         for step in steps:
             is_branch = isinstance(step, If) and not isinstance(step.condition, Constant)
-            kinds: tuple[str, ...] = ("true", "false") if is_branch and has_limit else ()
-            if getattr(step, "counts", ()) or (
-                is_send(step) and get_output_channel(step) in channels
+            is_limit = step.index in limit_tests
+            kinds: tuple[str, ...] = (
+                ("true", "false") if is_branch and (has_limit or is_limit) else ()
+            )
+            if (
+                getattr(step, "counts", ())
+                or (is_limit and isinstance(step, Write))
+                or (is_send(step) and get_output_channel(step) in channels)
             ):
                 kinds = ("performed",)
             for kind in (kind for kind in kinds if marks[name, step.index, kind] not in reached):

@@ -5,6 +5,7 @@ they can only prove. After a violation the next search decides, and the last is 
 its first violation, unless `accept` covers that kind.
 """
 
+from collections.abc import Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from retrycheck.checker.findings import FindingBuilder
 from retrycheck.checker.flow_assumptions import check_flow_assumptions
 from retrycheck.checker.layers import COMPOSED_LIMITS, LayeredSearch, UnsupportedFeaturesError
 from retrycheck.checker.missing_facts import MissingFactFinder
+from retrycheck.checker.needed_lists import LowBoundsError, find_needed_lists
 from retrycheck.checker.shared_results import cover_shared_results
 from retrycheck.checker.verdicts import add_findings, create_proof, describe_early_end
 from retrycheck.model.expressions import Binary, Constant, RowColumn
@@ -30,8 +32,15 @@ from retrycheck.slices.assumptions import ASSUMPTIONS
 from retrycheck.slices.closed_kinds import close_kinds, has_open_kind
 from retrycheck.slices.initial_rows import list_inserted_tables, remove_inserted_rows
 from retrycheck.slices.results import Finding, LocalResult, create_unknown
-from retrycheck.slices.searches import WORK_LIMIT, SearchResult
-from retrycheck.slices.slices import UNDONE_COUNTER, Slice, edit_composition, has_final_state
+from retrycheck.slices.root_lists import replace_root_lists
+from retrycheck.slices.searches import WORK_LIMIT, SearchResult, join_results
+from retrycheck.slices.slices import (
+    UNDONE_COUNTER,
+    RootList,
+    Slice,
+    edit_composition,
+    has_final_state,
+)
 
 _FIRST_FINDING_ONLY = create_unknown(
     "unconfirmed", "The search of several services ends at its first violation."
@@ -50,47 +59,16 @@ _NO_FURTHER_FINDING = LocalResult("proven", "search", "It has no other condition
 
 
 def check_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
-    result = _check_within_bound(slice_, search)
-    if not result.findings:
-        is_open = result.verdict == "proven" or result.cause == "low_bounds"
-        return (is_open and _find_further_violation(slice_, search)) or result
-    assert slice_.composition is not None
-    kinds = slice_.composition.accepted_kinds
-    if result.incomplete_cause in (None, "low_bounds") and has_open_kind(slice_, kinds):
-        further = _find_further_violation(close_kinds(slice_, kinds), search)
-        if further is not None:
-            findings = [*result.findings, *further.findings]
-            return add_findings(_FIRST_FINDING_ONLY, findings)
-    return result
-
-
-def _find_further_violation(slice_: Slice, search: LayeredSearch) -> LocalResult | None:
-    """Search `further_root_lists` within low limits."""
-    composition = slice_.composition
-    assert composition is not None
-    if not (lists := composition.further_root_lists) or composition.is_abstract:
-        return None
-    longer = edit_composition(slice_, root_lists=lists, abstraction=None)
-    trial = search.create_trial_search()
-    if trial.run_search(_remove_table_invariants(longer), "may").find_violation() is None:
-        return None
-    result = _search_composition(longer, trial)
-    return result if result.findings else None
-
-
-def _check_within_bound(slice_: Slice, search: LayeredSearch) -> LocalResult:
     """Search on after a finding only while `accept` covers it."""
     assert slice_.composition is not None
     findings, accepted_kinds = list[Finding](), slice_.composition.accepted_kinds
-    abstraction, is_abstract = slice_.composition.abstraction, slice_.composition.is_abstract
+    abstraction = slice_.composition.abstraction
     slice_ = edit_composition(slice_, abstraction=None)
     if abstraction is not None:
-        result = _check_within_bound(abstraction, search)
+        result = check_composition(abstraction, search)
         if result.verdict == "proven":
             return result
     try:
-        if is_abstract:
-            return _search_abstraction(slice_, search)
         result = _search_composition(slice_, search)
         while result.findings and result.findings[0].key.kind in accepted_kinds:
             findings += result.findings
@@ -107,12 +85,40 @@ def _check_within_bound(slice_: Slice, search: LayeredSearch) -> LocalResult:
 
 
 def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
+    """A longer list can show a violation even if the bounds are too low for a proof."""
     assert slice_.composition is not None
+    may = search.run_search(_remove_table_invariants(slice_), "may")
+    if not is_exhaustive(may):
+        return _describe_violation(slice_, may, search)
+    result, optional_lists = _prove_composition(slice_, may, search)
+    if result.verdict != "proven" and result.cause != "low_bounds":
+        return result
+    lists = (*optional_lists, *slice_.composition.further_root_lists)
+    return _find_further_violation(slice_, lists, search) or result
+
+
+def _find_further_violation(
+    slice_: Slice, root_lists: Sequence[RootList], search: LayeredSearch
+) -> LocalResult | None:
+    """Search `root_lists` within low limits, first without their faults."""
+    without_faults = dict.fromkeys(replace(item, fault_limit=0) for item in root_lists)
+    with_faults = (item for item in root_lists if item.fault_limit)
+    for lists in (without_faults, with_faults):
+        if ordered := sorted(lists, key=lambda item: item.message_indexes[-1]):
+            longer, trial = replace_root_lists(slice_, ordered), search.create_trial_search()
+            may = trial.run_search(_remove_table_invariants(longer), "may")
+            if may.find_violation() is not None:
+                return _describe_violation(longer, may, trial)
+    return None
+
+
+def _describe_violation(slice_: Slice, may: SearchResult, search: LayeredSearch) -> LocalResult:
+    """`may` has found a violation of `slice_` without table invariants, or has ended early."""
+    assert slice_.composition is not None
+    if slice_.composition.is_abstract:
+        return _ABSTRACT_VIOLATION if may.find_violation() else _describe_early_end(slice_, may)
     widest = _remove_table_invariants(slice_)
     narrowest = remove_inserted_rows(_exclude_compensations(slice_))
-    may = search.run_search(widest, "may")
-    if is_exhaustive(may):
-        return _prove_composition(widest, may, search)
     builder = FindingBuilder(MissingFactFinder(search))
     if (trace := may.find_violation()) and builder.is_violation(narrowest, trace):
         finding = builder.confirm_in_must(narrowest, trace)
@@ -176,13 +182,6 @@ def _exclude_compensations(slice_: Slice) -> Slice:
     return edit_composition(slice_, assumed_invariant=(condition,))
 
 
-def _search_abstraction(slice_: Slice, search: LayeredSearch) -> LocalResult:
-    widest = _remove_table_invariants(slice_)
-    if is_exhaustive(may := search.run_search(widest, "may")):
-        return _prove_composition(widest, may, search)
-    return _ABSTRACT_VIOLATION if may.find_violation() else _describe_early_end(slice_, may)
-
-
 def _remove_table_invariants(slice_: Slice) -> Slice:
     """A proof must not rest on the `invariant` of a table, which only its writers can keep."""
     assert slice_.composition is not None
@@ -200,17 +199,47 @@ def _explain_expiry(finding: Finding) -> Finding:
         return finding
     reason = (
         f"This may happen: {finding.segment.violation.text}, as {expiries[0].text}. The "
-        "`retry_window` of each operation from the root on must add up to less than that."
+        "`retry_window` and `start_delay` of each operation from the root on must add up to less "
+        "than that."
     )
     return replace(finding, reason=reason)
 
 
-def _prove_composition(slice_: Slice, may: SearchResult, search: LayeredSearch) -> LocalResult:
+def _prove_composition(
+    slice_: Slice, may: SearchResult, search: LayeredSearch
+) -> tuple[LocalResult, tuple[RootList, ...]]:
+    """Return the result, and the lists in which a further violation counts."""
+    widest, may, obstacle = _reach_all_steps(_remove_table_invariants(slice_), may, search)
+    if obstacle := obstacle or check_flow_assumptions(widest, search):
+        return obstacle, ()
+    try:
+        needed = find_needed_lists(widest, may, search)
+    except LowBoundsError as error:
+        return create_unknown("low_bounds", str(error)), ()
+    assert widest.composition is not None
+    if needed.required:
+        longer = search.run_search(replace_root_lists(widest, needed.required), "may")
+        if not is_exhaustive(longer):
+            slice_ = edit_composition(slice_, has_later_rows=widest.composition.has_later_rows)
+            return _describe_violation(
+                replace_root_lists(slice_, needed.required), longer, search
+            ), ()
+        may = join_results((may, longer))
+    if obstacle := check_counted_amounts(widest, search):
+        return obstacle, needed.optional
+    covered = replace_root_lists(widest, (*widest.composition.root_lists, *needed.required))
+    check = partial(_check_shared_results, search=search)
+    return cover_shared_results(covered, _create_proof(widest, may), check), needed.optional
+
+
+def _reach_all_steps(
+    slice_: Slice, may: SearchResult, search: LayeredSearch
+) -> tuple[Slice, SearchResult, LocalResult | None]:
     """The later values of stored counters may reach the steps that `may` does not."""
     assert slice_.composition is not None
     if slice_.composition.obstacle is not None:
         cause, clause = slice_.composition.obstacle
-        return create_unknown(cause, f"The search found no violation, but {clause}")
+        return slice_, may, create_unknown(cause, f"The search found no violation, but {clause}")
     obstacle = find_proof_obstacle(slice_, may)
     later = edit_composition(slice_, has_later_rows=True)
     if (
@@ -219,12 +248,8 @@ def _prove_composition(slice_: Slice, may: SearchResult, search: LayeredSearch) 
         and create_table_domains(later, "may") != create_table_domains(slice_, "may")
         and is_exhaustive(later_may := search.run_search(later, "may"))
     ):
-        slice_, may, obstacle = later, later_may, find_proof_obstacle(later, later_may)
-    obstacle = (
-        obstacle or check_flow_assumptions(slice_, search) or check_counted_amounts(slice_, search)
-    )
-    check = partial(_check_shared_results, search=search)
-    return obstacle or cover_shared_results(slice_, _create_proof(slice_, may), check)
+        return later, later_may, find_proof_obstacle(later, later_may)
+    return slice_, may, obstacle
 
 
 def _check_shared_results(variant: Slice, search: LayeredSearch) -> LocalResult:
@@ -251,12 +276,12 @@ def _needs_retrying_caller(slice_: Slice) -> bool:
     """Tell whether the search omits the drop of a root request that no fact excludes."""
     composition, facts = slice_.composition, {fact.path: fact.value for fact in slice_.facts}
     assert composition is not None
-    roots = {name for item in composition.root_lists for name in item.operations}
     runtimes = resolve_facts(slice_, "may")
     return has_final_state(slice_) and any(
-        resolve_delivery(facts, name, "may").drop and not runtimes[name].transitions.can_drop
-        for name in roots
-        if name in {item.name for item in list_operations(slice_) if item.kind == "request"}
+        resolve_delivery(facts, item.name, "may").drop
+        and not runtimes[item.name].transitions.can_drop
+        for item in list_operations(slice_)
+        if item.kind == "request" and item.name in composition.root_operations
     )
 
 

@@ -20,6 +20,7 @@ from itertools import chain
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.counter_limits import sum_terms
 from retrycheck.checker.counter_growth import can_counter_grow
 from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.layers import LayeredSearch
@@ -87,18 +88,24 @@ class _AmountProbe:
 
     def _iter_needs(self, left: Expression, right: Expression) -> Iterator[tuple[int, str]]:
         """A counter of the opposite sign is a stored limit, if one count cannot reach it."""
-        terms = [*_iter_terms(left, 1), *_iter_terms(right, -1)]
-        literals = ((term.value, sign) for term, sign in terms if isinstance(term, Constant))
-        constant = abs(sum(value * sign for value, sign in literals if type(value) is int))
-        signs = {term.name: sign for term, sign in terms if isinstance(term, RowColumn)}
-        sides = {i: signs[c.counter] for i, (_, c) in enumerate(self._counts) if c.counter in signs}
-        for index, side in sides.items():
-            others = (other for other in sides if sides[other] != side)
-            stored = max(map(self._find_smallest_amount, others), default=0)
-            count = self._counts[index][1]
+        by_counter, constant = sum_terms(Binary("-", left, right))
+        counters = enumerate(count.counter for _, count in self._counts)
+        factors = {index: by_counter[name] for index, name in counters if name in by_counter}
+        for index, factor in factors.items():
+            side, count = 1 if factor > 0 else -1, self._counts[index][1]
+            others = [other for other in factors if factors[other] * factor < 0]
+            # `needed_lists.py` covers the factors between literal amounts.
+            is_literal = all(
+                isinstance(self._counts[i][1].amount, Constant) for i in (index, *others)
+            )
+            amounts = (
+                self._find_smallest_amount(other) * (1 if is_literal else abs(factors[other]))
+                for other in others
+            )
+            stored = max(amounts, default=0)
             for sign in (1, -1):
                 is_limit = stored > 1 and not self._has_amount(index, sign, stored, None)
-                limit = constant + stored * is_limit
+                limit = abs(constant) + stored * is_limit
                 root_count = max(self._count_roots(index, sign, limit, f) for f in (True, False))
                 excess = Binary("-", left, right) if side == sign else Binary("-", right, left)
                 if (
@@ -181,17 +188,6 @@ class _AmountProbe:
         tables = self._slice.tables | {self._composition.table: witnessed}
         edited = replace(self._slice, operation=first, peers=tuple(peers), tables=tables)
         return edit_composition(edited, start_counts=start_counts)
-
-
-def _iter_terms(expression: Expression, sign: int) -> Iterator[tuple[Expression, int]]:
-    match expression:
-        case Unary("-", operand):
-            yield from _iter_terms(operand, -sign)
-        case Binary("+" | "-" as operator, left, right):
-            yield from _iter_terms(left, sign)
-            yield from _iter_terms(right, sign if operator == "+" else -sign)
-        case _:
-            yield expression, sign
 
 
 def _widen_input_ranges(slice_: Slice) -> Slice:

@@ -12,6 +12,7 @@ from retrycheck.checker.layers import LayeredSearch
 from retrycheck.model.expressions import Binary, Constant, Expression, RowColumn
 from retrycheck.planner.intent.root_lists import RootBounds, list_root_lists
 from retrycheck.semantics.properties.checks import list_operations
+from retrycheck.slices.root_lists import replace_root_lists
 from retrycheck.slices.slices import RootList, Slice, edit_composition
 
 
@@ -30,9 +31,8 @@ def can_counter_grow(
         condition = Binary("or", is_unused, Binary("<=", excess, Constant(maximum)))
         counters = replace(slice_.tables[composition.table], invariant=(condition,), final_state=())
         variant = replace(
-            edit_composition(slice_, root_lists=root_lists, before={}),
+            replace_root_lists(edit_composition(slice_, before={}), root_lists),
             tables=slice_.tables | {composition.table: counters},
-            bounds=replace(slice_.bounds, inputs=max(len(r.operations) for r in root_lists)),
         )
         result = search.run_search(variant, "may")
         if not is_exhaustive(result) and result.find_violation() is None:
@@ -60,8 +60,7 @@ class _EarlyEndError(Exception):
 def _list_longer_root_lists(slice_: Slice) -> tuple[RootList, ...]:
     """Return the lists with up to one further root, or none if there are too many."""
     assert slice_.composition is not None
-    roots = {name for item in slice_.composition.root_lists for name in item.operations}
     operations = {operation.name: operation for operation in list_operations(slice_)}
     bounds = RootBounds(slice_.composition.input_bound + 1, 0, 0)
-    result = list_root_lists(operations, slice_.tables, sorted(roots), bounds)
+    result = list_root_lists(operations, slice_.tables, slice_.composition.root_operations, bounds)
     return result.lists if result.is_complete else ()

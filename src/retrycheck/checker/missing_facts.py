@@ -104,6 +104,9 @@ def _find_needed_groups(
     for operation in (*slice_.peers, slice_.operation):
         if operation.name in names or slice_.composition is not None:
             groups += [g for g in _group_absent_facts(slice_, operation) if g not in groups]
+        elif operation.name in slice_.continuations:
+            own = _group_absent_facts(slice_, operation)
+            groups += [group for group in own if group[0][2] in ("retry_window", "start_delay")]
     if not is_counterexample(groups):
         return None
     for group in list(groups):

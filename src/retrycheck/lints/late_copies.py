@@ -1,6 +1,7 @@
-"""Guarded publishes that can repeat an identity after a subscriber's `retry_window`.
+"""Sends that can repeat an identity after the `retry_window` of their receiver.
 
-The premise `retries_within` takes such a publish to happen once, and this module checks that.
+The premise `retries_within` covers the repeats of one input of one sender. This module checks that
+no other sender, and no other input of that one, sends the same identity.
 """
 
 from collections.abc import Iterator
@@ -8,19 +9,20 @@ from collections.abc import Iterator
 from retrycheck.analysis.key_patterns import KeyPattern, relate_keys
 from retrycheck.lints.attempts import (
     Attempt,
-    ComputedValue,
-    OpaqueValue,
     StepInstance,
 )
 from retrycheck.lints.call_cycles import list_transitive_callees
+from retrycheck.lints.declarations import settle_by_effect
 from retrycheck.lints.fan_out import guard_fan_out, iter_all_sites
 from retrycheck.lints.repeated_work import collect_keys, list_marks, map_work
 from retrycheck.lints.successors import iter_successors
 from retrycheck.model.expressions import Fresh
-from retrycheck.model.steps import Publish, get_step_target
+from retrycheck.model.intent import NO_EFFECT
+from retrycheck.model.steps import get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.routes import RouteFinder, Send
+from retrycheck.relations.views import register_projection
 from retrycheck.slices.values import Hazard
 
 
@@ -31,9 +33,7 @@ def iter_late_copies(relations: Relations, profile: ServiceProfile, name: str) -
 
 def _iter_hazards(relations: Relations, finder: RouteFinder, name: str) -> Iterator[Hazard]:
     operation = finder.get_profile(name).service.operations[name]
-    if not operation.topic or not _uses_retention(relations, finder, name):
-        return
-    if not (targets := _collect_expiring_targets(relations, name)):
+    if operation.poll or not _uses_retention(relations, finder, name):
         return
     identity = operation.input.identity
     sends = [
@@ -41,11 +41,14 @@ def _iter_hazards(relations: Relations, finder: RouteFinder, name: str) -> Itera
         for send in finder.list_sends_to(name)
         if not any(isinstance(send.step.values[field], Fresh) for field in identity)
     ]
+    if not sends or not (targets := _collect_expiring_targets(relations, name)):
+        return
+    is_open = name in _list_open_requests(finder.get_profile(name)) or (
+        operation.topic is not None and operation.topic in relations.open_topics
+    )
     for send in sends:
-        flow = finder.get_profile(send.operation).get_data_flow(send.operation)
-        if not (isinstance(send.step, Publish) and send.step.outbox and flow.is_guarded(send.step)):
-            continue
         senders = [o.operation for o in sends if _share_identity(finder, send, o, identity)]
+        senders += ["a sender outside the model"] * is_open
         if senders or _can_send_again(relations, send, identity):
             for target in sorted(targets):
                 reason = (
@@ -53,7 +56,15 @@ def _iter_hazards(relations: Relations, finder: RouteFinder, name: str) -> Itera
                     "any time apart, which exceeds any `retry_window`. Guard its work on "
                     f"{target} with a row without `retention`."
                 )
-                yield Hazard(name, "shares_job_key", target, reason)
+                hazard = Hazard(name, "shares_job_key", target, reason)
+                has_names = isinstance(relations.effects.get(target, NO_EFFECT).once_per, tuple)
+                yield settle_by_effect(relations, hazard, target) if has_names else hazard
+            return
+
+
+@register_projection
+def _list_open_requests(profile: ServiceProfile) -> tuple[str, ...]:
+    return profile.service.open_requests
 
 
 def _uses_retention(relations: Relations, finder: RouteFinder, name: str) -> bool:
@@ -81,7 +92,7 @@ def _collect_expiring_targets(relations: Relations, name: str) -> set[str]:
 def _share_identity(
     finder: RouteFinder, send: Send, other: Send, identity: tuple[str, ...]
 ) -> bool:
-    """Two senders that use one table are compared as resends, with their windows."""
+    """Two senders that write one table are compared as resends, with their windows."""
 
     def describe_identity(each: Send) -> KeyPattern:
         profile = finder.get_profile(each.operation)
@@ -90,7 +101,9 @@ def _share_identity(
 
     profile = finder.get_profile(send.operation)
     footprint = profile.footprints.get(other.operation)
-    if footprint and footprint.accessed_tables & profile.footprints[send.operation].accessed_tables:
+    if other.operation == send.operation or (
+        footprint and footprint.written_tables & profile.footprints[send.operation].written_tables
+    ):
         return False
     return relate_keys(describe_identity(send), describe_identity(other)) == "overlapping"
 
@@ -99,13 +112,30 @@ def _can_send_again(relations: Relations, send: Send, identity: tuple[str, ...])
     """Tell whether `send` lacks a mark that its identity determines and no operation removes."""
     attempt = Attempt(relations, send.operation)
     flow, parts = attempt.flow, [send.step.values[field] for field in identity]
-    values = StepInstance(attempt, send.step).resolve_values(parts)
-    if attempt.operation.poll or any(isinstance(v, OpaqueValue | ComputedValue) for v in values):
-        return False
-    fields = frozenset[str]().union(*(flow.get_sources(part)[0] for part in parts))
-    marks = [m for m in list_marks(flow, send.step) if flow.collect_fields(m.key) <= fields]
+    operands = set(map(flow.resolve_operand, parts))
+    operation, keys = attempt.operation, attempt.profile.keys
+    # A stored `fresh()` belongs to the row that the input names. Any other stored value can repeat.
+    own_parts = [
+        part
+        for part, origins in zip(parts, keys.describe_key(operation, parts), strict=True)
+        if flow.resolve_value(part) or all(o.kind in ("fresh", "computed") for o in origins)
+    ]
+    fields = frozenset[str]().union(*(flow.get_sources(part)[0] for part in own_parts))
+    if operation.poll is not None:
+        names = attempt.profile.service.tables[operation.poll.table].key
+        origins = keys.describe_key(operation, parts)
+        if fields.issuperset(names) or any(
+            all(o.kind == "fresh" for o in each) for each in origins
+        ):
+            return False
+    marks = [
+        mark
+        for mark in list_marks(flow, send.step)
+        if flow.collect_fields(p for p in mark.key if flow.resolve_operand(p) not in operands)
+        <= fields
+    ]
     if not marks:
-        return not fields >= {*attempt.operation.input.identity}
+        return not fields >= {*operation.input.identity}
     return all(_can_be_reset(StepInstance(attempt, mark), send) for mark in marks)
 
 

@@ -498,6 +498,10 @@ def _iter_unsettled_hazards(
         queued = [a for a, _ in path if not (a.source and isinstance(a.source.step, Call))]
         names = sorted({attempt.name for attempt in (*successors, *queued)})
         paths: list[FactPath] = [("operations", each, "retry_window") for each in names]
+        pollers = sorted(
+            {attempt.name for attempt in (*successors, *queued) if attempt.operation.poll}
+        )
+        paths += (("operations", each, "start_delay") for each in pollers)
         windows = {path: site.attempt.relations.facts.get(path) for path in paths}
         seconds = {path: value for path, value in windows.items() if isinstance(value, int)}
         reason = (
@@ -510,6 +514,9 @@ def _iter_unsettled_hazards(
             facts = tuple(Fact(path, value) for path, value in seconds.items())
             yield Hazard(name, kind, target, "", consumed_facts=facts)
         else:
-            reason += f", or keep the sum of the `retry_window` of {', '.join(names)} below that."
+            delays = f" and the `start_delay` of {', '.join(pollers)}" * bool(pollers)
+            reason += (
+                f", or keep the sum of the `retry_window` of {', '.join(names)}{delays} below that."
+            )
             missing_facts = tuple(path for path in paths if windows[path] is None)
             yield Hazard(name, kind, target, reason, missing_facts)

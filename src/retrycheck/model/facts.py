@@ -127,6 +127,16 @@ _DEFINITIONS = (
         must_value=0,
         argument="duration",
     ),
+    FactDefinition(
+        "operations",
+        "start_delay",
+        "The longest time from the commit or send that gives an input to its first attempt.",
+        ("unlimited",),
+        may_value="unlimited",
+        must_value=0,
+        argument="duration",
+        operation_kinds=("subscriber", "poller"),
+    ),
     _define_possibility(
         "operations",
         "redelivery",

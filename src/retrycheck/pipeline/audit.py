@@ -81,12 +81,39 @@ async def audit_proofs(
         Pipeline().run(loaded, options, MemoryCache(), executor),
     )
     obligations = LazyReport(rendered.join_chunks()).obligations
+    omissions = await _find_omitted_facts(loaded, options, proofs, executor)
     return [
-        _compare_with_run(report, proof, obligations.get(proof.id)) or finding
+        _compare_with_run(report, proof, obligations.get(proof.id))
+        or omissions.get(proof.id, finding)
         if finding.is_confirmed
         else finding
         for proof, finding in zip(proofs, findings, strict=True)
     ]
+
+
+async def _find_omitted_facts(
+    loaded: LoadedModel,
+    options: RunOptions,
+    proofs: Sequence[ObligationReport],
+    executor: StreamExecutor,
+) -> dict[str, AuditFinding]:
+    """Plan and check the proofs of externals and flows with only the facts that they list.
+
+    Planning takes long, so they share one model, which has the facts that any of them lists.
+    """
+    if not (intents := [proof for proof in proofs if is_intent_id(proof.id)]):
+        return {}
+    paths = {fact.path for proof in intents for fact in proof.consumed_facts}
+    facts = {path: value for path, value in loaded.model.facts.items() if path in paths}
+    reduced = replace(loaded, model=replace(loaded.model, facts=facts))
+    options = replace(options, select=tuple(glob.escape(proof.id) for proof in intents))
+    rendered = await Pipeline().run(reduced, options, MemoryCache(), executor)
+    obligations = LazyReport(rendered.join_chunks()).obligations
+    return {
+        item.id: AuditFinding(False, f"with only its facts it is {item.verdict}: {item.reason}")
+        for proof in intents
+        if (item := obligations.get(proof.id)) and item.verdict != "proven"
+    }
 
 
 def _compare_with_run(

@@ -105,6 +105,7 @@ class ModelIndex:
             externals=model.externals,
             effects=model.intent.effects,
             flows=model.intent.flows,
+            open_topics=dict.fromkeys(model.intent.open_topics, True),
             unproven_intents=dict.fromkeys(model.intent.unproven, True),
             facts=model.facts,
             topics=model.topics,
@@ -217,7 +218,13 @@ class ModelIndex:
             named = [] if ("topics", topic, "publish_order") in facts else unordered[:1]
             outboxes = sorted([*named, *UNNAMED_OUTBOXES][:2])
         is_consumed = not services.isdisjoint(self.subscribing_services.get(topic, ()))
-        return TopicSources(tuple(outboxes), sources == {None}, is_consumed and len(services) > 1)
+        can_overtake = self.model.facts.get(
+            ("topics", topic, "publish_order")
+        ) == "preserved" and any(
+            len(set(own)) > 1 for own in self._parts.outboxes.get(topic, {}).values()
+        )
+        is_direct = sources == {None} or can_overtake
+        return TopicSources(tuple(outboxes), is_direct, is_consumed and len(services) > 1)
 
 
 def group_by_service(

@@ -43,6 +43,7 @@ class Relations(NamedTuple):
     effects: Mapping[str, Effect]
     flows: Mapping[str, Flow]
     unproven_intents: Mapping[str, bool]
+    open_topics: Mapping[str, bool]
     facts: Mapping[FactPath, FactValue]
     topics: Mapping[str, Message]
     profiles: Mapping[str, ServiceProfile]

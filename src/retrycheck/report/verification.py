@@ -2,6 +2,7 @@
 
 import glob
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from itertools import takewhile
 
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from retrycheck.analysis.footprints import get_input_channel, get_output_channel
 from retrycheck.checker.version import get_checker_version
 from retrycheck.model.declarations import Model
 from retrycheck.planner.intent.composition import restore_step_indexes
+from retrycheck.planner.intent.needed_bounds import MAX_RAISED_FAULT_BOUND
 from retrycheck.planner.intent.planner import IntentPlanner
 from retrycheck.planner.intent.verdicts import IntentVerdict
 from retrycheck.planner.planner import Planner
@@ -22,13 +24,14 @@ from retrycheck.schema.findings import CHAIN_KIND, FindingReport
 from retrycheck.schema.goals import FindingKey, Goal
 from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.report import ObligationReport, Report
-from retrycheck.schema.traces import Segment, Semantics
+from retrycheck.schema.traces import Segment, Semantics, Trace
 from retrycheck.semantics.traces.replay import ReplayError, replay_trace
 from retrycheck.slices.closed_kinds import COMPOSED_KINDS, close_kinds
 from retrycheck.slices.initial_rows import remove_inserted_rows
 from retrycheck.slices.normalization import normalize_slice
 from retrycheck.slices.reduction import reduce_slice
-from retrycheck.slices.slices import Slice
+from retrycheck.slices.root_lists import replace_root_lists
+from retrycheck.slices.slices import RootList, Slice
 from retrycheck.slices.trace_extension import extend_trace
 
 
@@ -132,11 +135,30 @@ def _replay_composed_finding(
     segment = finding.segments[0]
     earlier_kinds = set(takewhile(finding.kind.__ne__, COMPOSED_KINDS))
     slice_ = close_kinds(remove_inserted_rows(check.source), earlier_kinds)
-    replayed = replay_trace(slice_, finding.semantics, segment.trace)
-    replayed = restore_step_indexes(replayed, cut)
+    replayed = restore_step_indexes(_replay_roots(slice_, finding.semantics, segment.trace), cut)
     is_comparable = finding.semantics == "must" and report.checker_version == get_checker_version()
     if replayed.violation.code != finding.kind or (is_comparable and replayed != segment):
         raise ReplayError(f"the description of {obligation_id} differs from its trace")
+
+
+def _replay_roots(slice_: Slice, semantics: Semantics, trace: Trace) -> Segment:
+    """The check can have added roots and faults to the planned lists, and any number is real."""
+    assert slice_.composition is not None
+    names = tuple(item.operation for item in trace.scenario.inputs)
+    if not names or not set(names) <= set(slice_.composition.root_operations):
+        raise ReplayError(f"no list of roots has the inputs {', '.join(names)}")
+
+    def replay_within(fault_limit: int) -> Segment:
+        variant = replace_root_lists(slice_, [RootList(names, (), fault_limit)])
+        return replay_trace(variant, semantics, trace)
+
+    # The limit decides which copy of a message gets an input of its own.
+    planned_limit = slice_.composition.find_fault_limit(names) or 0
+    max_limit = max(slice_.composition.fault_bound, MAX_RAISED_FAULT_BOUND)
+    for fault_limit in range(planned_limit, max_limit):
+        with suppress(ReplayError):
+            return replay_within(fault_limit)
+    return replay_within(max_limit)
 
 
 def _replay_segment(

@@ -13,7 +13,6 @@ AssumptionCode = Literal[
     "callers-retry",
     "committed-reads",
     "consumer-group",
-    "continuation-window",
     "distinct-identities",
     "distinct-namespaces",
     "distinct-provider-keys",
@@ -58,8 +57,6 @@ _TEXTS: dict[AssumptionCode, str] = {
     "`isolation.level` set to `read_committed`",
     "consumer-group": "a consumer with the preset `kafka` is in a consumer group; a share group "
     "has the preset `kafka_share`",
-    "continuation-window": "the `retry_window` of a continuation includes the wait for its first "
-    "attempt",
     "distinct-identities": "identities that senders take from different sources never collide",
     "distinct-namespaces": "fields of different namespaces never hold one value",
     "distinct-provider-keys": "provider keys from different sources, and those that other services "

@@ -94,6 +94,7 @@ CORE_FEATURES = parse_features(
     handoff=absent handoff=exclusive handoff=overlapping
     ordering=absent ordering=declared ordering=total ordering=none ordering=preserved
     retry_window=absent retry_window=declared retry_window=unlimited
+    start_delay=absent start_delay=declared start_delay=unlimited
     message_expiry=absent message_expiry=assumed_excluded
     dead_letter_loss=absent dead_letter_loss=assumed_excluded
     share_group=absent share_group=assumed_excluded
@@ -106,7 +107,7 @@ COMPOSITION_FEATURES = parse_features(
     Composition.has_later_rows Composition.accepted_kinds Composition.admits_stuck_inputs
     Composition.obstacle Composition.is_abstract Composition.input_bound
     Composition.has_free_failures Composition.further_root_lists
-    Composition.infallible_operations
+    Composition.infallible_operations Composition.fault_bound Composition.root_operations
     Insert.counts Update.counts Delete.counts Publish.counts Call.counts
     """
 )

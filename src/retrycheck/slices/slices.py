@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from retrycheck.model.declarations import External, Message, Operation, Table
 from retrycheck.model.expressions import Expression
-from retrycheck.model.intent import Count
+from retrycheck.model.intent import DEFAULT_FAULT_BOUND, Count
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.goals import Goal
 from retrycheck.schema.requirements import Bounds
@@ -45,12 +45,18 @@ class TopicSources(Value, frozen=True):
     Of several sources, `UNNAMED_OUTBOXES` stand for all but an outbox with `ordering: none`.
     `has_other_publisher` is known only where a service both publishes and subscribes to the topic.
     It tells that a continuation or the checked operation can get a message from an operation that
-    the check does not cover.
+    the check does not cover. Several sources have `has_direct_publisher` only if one service uses
+    more than one of them, although the topic declares `publish_order: preserved`.
     """
 
     outboxes: tuple[str, ...] = ()
     has_direct_publisher: bool = False
     has_other_publisher: bool = False
+
+    @property
+    def can_overtake(self) -> bool:
+        """Whether the sources contradict `publish_order`. Reports store a digest of the members."""
+        return len(self.outboxes) > 1 and self.has_direct_publisher
 
 
 class RootList(Value, frozen=True):
@@ -78,6 +84,7 @@ class Composition(Value, frozen=True):
     `has_free_failures`, its attempts can fail anywhere, so its states need not be finite.
     `input_bound` is the number of roots in the longest list, without those that set up rows.
     `further_root_lists` exceed it. A violation in one counts, but a proof need not cover them.
+    `fault_bound` is the declared one. `root_operations` get roots, in these lists or in others.
     The attempts of `infallible_operations` fail only by a fault, so none of their inputs is stuck.
     """
 
@@ -98,6 +105,8 @@ class Composition(Value, frozen=True):
     input_bound: int = Bounds().inputs
     further_root_lists: tuple[RootList, ...] = ()
     infallible_operations: tuple[str, ...] = ()
+    fault_bound: int = DEFAULT_FAULT_BOUND
+    root_operations: tuple[str, ...] = ()
 
     def find_fault_limit(self, operations: Sequence[str]) -> int | None:
         """Return `None` if no list has the roots `operations`."""

@@ -238,6 +238,8 @@ def build_composed_slice(
             flow.assumed_invariant,
             flow.assumed_final_state,
             None if goal.flow else goal.name,
+            fault_bound=goal.fault_bound,
+            root_operations=tuple(sorted({n for item in root_lists for n in item.operations})),
             accepted_kinds=tuple(
                 kind
                 for kind in COMPOSED_KINDS

@@ -5,10 +5,11 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.counter_limits import list_counter_limits
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.model.effect_values import get_effect_values
 from retrycheck.model.escaping import quote_name
-from retrycheck.model.expressions import BindingMember, Expression, Fresh
+from retrycheck.model.expressions import BindingMember, Expression, Fresh, InputField
 from retrycheck.model.intent import NO_COUNTS, Count
 from retrycheck.model.lists import get_scalar_fields
 from retrycheck.model.steps import Call
@@ -23,21 +24,39 @@ from retrycheck.slices.slices import UNDONE_COUNTER
 
 
 def ask_for_declaration(view: RunView, goal: IntentGoal) -> IntentVerdict | None:
-    """Return `None` if no call of the external is work."""
+    """Return `None` if each call of the external that is work has a flow that answers for it."""
     calls = [c for c in view.list_calls(goal.name) if c.is_written and not c.step.bookkeeping]
-    if not calls:
+    if not (calls := [call for call in calls if not _is_covered(view, goal, call)]):
         return None
     lines = _suggest_declaration(view, goal.name, calls)
+    names = " or ".join(goal.covering_flows)
+    remark = f" {names} needs an upper limit on what the call counts, such as `row.COUNTER <= 1`."
+    remark = f" The flow{remark}" * bool(names)
     questions = (
         OpenQuestion(
             "undeclared-effect",
             call.description,
-            f"{call.operation} calls {goal.name}, which does not say what must happen only once.",
+            f"{call.operation} calls {goal.name}, which does not say what must happen only once."
+            + remark,
             lines,
         )
         for call in calls
     )
     return IntentVerdict(goal, tuple(call.description for call in calls), tuple(questions))
+
+
+def _is_covered(view: RunView, goal: IntentGoal, call: ExternalCall) -> bool:
+    """A flow asks for a call that does not count. Otherwise a repeat must be able to break one."""
+    if not call.counted_flows.issuperset(goal.covering_flows):
+        return True
+    counts = view.get_profile(call.operation).service.counts.get(call.operation, NO_COUNTS).counts
+    return any(
+        limit.is_approached_by(count)
+        for name, flow in goal.covering_flows.items()
+        for limit in list_counter_limits((*flow.invariant, *flow.final_state), flow.before)
+        for count in counts
+        if (count.index, count.flow) == (call.step.index, name)
+    )
 
 
 def decide_once_per(view: RunView, goal: IntentGoal) -> IntentVerdict:
@@ -86,12 +105,15 @@ def _name_call(
     """Return the call with its values, or else a clause that says why it has none."""
     plan = view.get_plan(call.operation)
     flow = plan.profile.get_data_flow(call.operation)
-    premises = set()
+    fields, premises = plan.profile.service.operations[call.operation].input.fields, set()
     for name, value in zip(names, values, strict=True):
         if value is None:
             return f"has no {name}, neither in its `values` nor in its input"
         if _is_generated(view, call.operation, flow, value):
             return f"has a {name} that each attempt generates anew"
+        resolved = flow.resolve_operand(value)
+        if isinstance(resolved, InputField) and fields[resolved.name].is_message_identifier:
+            return f"has a {name} of the namespace `messages`, which identifies no entity"
         needed = collect_value_premises(plan, call, value)
         if needed is None:
             return f"has a {name} that can be null"
@@ -118,20 +140,28 @@ def _is_generated(view: RunView, operation: str, flow: DataFlow, value: Expressi
 def _suggest_declaration(
     view: RunView, external: str, calls: list[ExternalCall]
 ) -> tuple[str, ...]:
-    """Suggest a field that every call has. One outside the identity is more likely an entity."""
-    ranks: dict[str, int] | None = None
-    for call in calls:
-        profile = view.get_profile(call.operation)
-        message = profile.service.operations[call.operation].input
-        flow = profile.get_data_flow(call.operation)
-        sent, keyed = map(flow.collect_fields, (call.step.values.values(), call.step.key))
-        own = {
-            name: (name in sent) + 2 * (name in keyed) + 2 * (name not in message.identity)
-            for name, type_ in get_scalar_fields(message).items()
-            if type_.kind in ("string", "unique") and not type_.optional
-        }
-        ranks = own if ranks is None else {n: r + own[n] for n, r in ranks.items() if n in own}
-    names = sorted(ranks or {}, key=lambda name: (-(ranks or {})[name], name))
-    first, *others = (*(f"[{name}]" if name == "step" else name for name in names[:3]), "step")
-    comment = f"or {', '.join(others)}" if others else "or names, which `counts` gives each call"
-    return "externals:", f"  {quote_name(external)}:", f"    once_per: {first}  # {comment}"
+    """Name a field only if no other could be the entity, since a wrong name proves a repeat."""
+    operations = [view.get_profile(c.operation).service.operations[c.operation] for c in calls]
+    candidates = [
+        [
+            name
+            for name, type_ in get_scalar_fields(operation.input).items()
+            if type_.kind in ("string", "int")
+            and not (type_.optional or type_.is_message_identifier)
+            if type_.kind == "string" or name in operation.input.identity or type_.namespace
+        ]
+        for operation in operations
+    ]
+    identities = {name for operation in operations for name in operation.input.identity}
+    shared = [name for name in candidates[0] if all(name in own for own in candidates)]
+    names = [
+        f"[{name}]" if name == "step" else name
+        for name in sorted(shared, key=lambda name: (name in identities, name))
+    ]
+    if len(names) == 1 and all(len(own) == 1 for own in candidates):
+        line = f"{names[0]}  # if that is the business entity, or else step"
+    elif names:
+        line = f"ENTITY  # the business entity, such as {' or '.join(names[:3])}, or else step"
+    else:
+        line = "ENTITY  # names, which `counts` gives each call, or else step"
+    return "externals:", f"  {quote_name(external)}:", f"    once_per: {line}"

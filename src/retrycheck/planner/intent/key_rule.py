@@ -9,13 +9,13 @@ The rule `one-key` needs all of these:
 - Two calls whose values can be equal build their keys alike.
 - No sender or callee in the model makes such a value `null`. These are dependencies of the proof.
 - With `retention`: one operation, which is no poller, makes the calls with equal values; the names
-  include its identity; and its `retry_window`, added to those of its senders, is shorter. Otherwise
-  a second input could arrive after the key has expired.
+  include its identity; its `retry_window` is shorter; and no step of the model sends its input.
+  Otherwise a second input, or a second send of that one, could arrive after the key has expired.
 """
 
 import dataclasses
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -26,7 +26,7 @@ from retrycheck.planner.intent.steps import ExternalCall
 from retrycheck.planner.intent.verdicts import IntentVerdict
 from retrycheck.planner.intent.views import RunView
 from retrycheck.premises.premises import Premise, get_premise
-from retrycheck.schema.facts import Fact, FactValue
+from retrycheck.schema.facts import Fact
 from retrycheck.slices.assumptions import ASSUMPTIONS, AssumptionCode
 from retrycheck.slices.facts import sort_facts
 from retrycheck.slices.results import LocalResult, create_unknown
@@ -88,24 +88,22 @@ def prove_by_one_key(
         plan, name = view.get_plan(named.call.operation), named.call.operation
         if _locate_identity(view, named) is None:
             return f"the key can expire between two inputs of {name} with one {names}"
+        if sender_names := view.list_senders(plan.profile.footprints[name].input_channel):
+            return f"the key can expire between two sends of {sender_names[0]} to {name}"
         path = ("operations", name, "retry_window")
-        if (window := _get_window(view, name)) is None:
+        if (window := plan.context.facts.get(path)) is None:
             missing_paths.add(path)
         elif not isinstance(window, int) or window >= (external.retention or 0):
             return f"the key can expire within the `retry_window` of {name}"
-        elif window + sum(_iter_sender_windows(view, name)) >= (external.retention or 0):
-            return f"the key can expire within the `retry_window` of {name} and of its senders"
         else:
             facts.add(Fact(path, window))
-            channel = plan.profile.footprints[name].input_channel
-            premises.add(get_premise("retries_within", channel, str(window)))
     if missing_paths:
         reason = f"It holds if each `retry_window` is shorter than the `retention` of {goal.name}."
         result = replace(
             create_unknown("absent_facts", reason), missing_facts=tuple(sorted(missing_paths))
         )
         return dataclasses.replace(verdict, result=result)
-    codes: list[AssumptionCode] = ["outside-senders"] if premises else []
+    codes: list[AssumptionCode] = ["outside-senders"] if premises or facts else []
     codes += ["kept-keys"] if calls and external.retention is None else []
     reason = f"All calls with one {names} send {goal.name} one key, so only the first does work."
     result = LocalResult(
@@ -119,30 +117,6 @@ def prove_by_one_key(
     if (statuses := decide_static_premises(view, premises)) is None:
         return f"only a search of the senders can show that one {names} determines the key"
     return dataclasses.replace(verdict, result=result, premises=statuses)
-
-
-def _iter_sender_windows(view: RunView, name: str) -> Iterator[int]:
-    """Yield the longest finite `retry_window` at each distance upstream of the operation `name`.
-
-    A sender without one ends its chain: `retries_within` holds only if it cannot repeat the send.
-    """
-    receivers, visited, distance = [name], {name}, 0
-    # A sender can be at several distances. A longer chain than `visited` has would repeat one.
-    while receivers and (distance := distance + 1) <= len(visited):
-        channels = {view.get_profile(each).footprints[each].input_channel for each in receivers}
-        windows = {
-            sender: window
-            for channel in channels
-            for sender in view.list_senders(channel)
-            if isinstance(window := _get_window(view, sender), int)
-        }
-        yield max(windows.values(), default=0)
-        receivers = sorted(windows)
-        visited.update(receivers)
-
-
-def _get_window(view: RunView, name: str) -> FactValue | None:
-    return view.get_plan(name).context.facts.get(("operations", name, "retry_window"))
 
 
 def _describe_key(view: RunView, named: NamedCall, premises: set[Premise]) -> _KeyForm:

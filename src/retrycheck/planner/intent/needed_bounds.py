@@ -19,7 +19,7 @@ from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.slices.slices import Slice
 
 MAX_RAISED_INPUT_BOUND = 4
-_MAX_RAISED_FAULT_BOUND = 6
+MAX_RAISED_FAULT_BOUND = 6
 _SUMMED_ROOT_COUNT = 3
 
 
@@ -66,7 +66,7 @@ def find_stored_limits(slice_: Slice, operations: Mapping[str, Operation]) -> St
             continue
         step_count = 1 + max(min(abs(limit - s) for s in starts) for limit in use.thresholds)
         counts_attempts = all(_iter_own_row_flags(operations, table, column))
-        if step_count > (_MAX_RAISED_FAULT_BOUND if counts_attempts else MAX_RAISED_INPUT_BOUND):
+        if step_count > (MAX_RAISED_FAULT_BOUND if counts_attempts else MAX_RAISED_INPUT_BOUND):
             is_too_far = True
         elif counts_attempts:
             fault_count = max(fault_count, step_count)

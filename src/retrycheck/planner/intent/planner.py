@@ -1,12 +1,13 @@
 """Decides the obligations of externals and flows, and again only those that an edit reaches."""
 
 import glob
+from collections import defaultdict
 from collections.abc import Collection, Iterator
 
 from msgspec.structs import replace
 
 from retrycheck.model.declarations import Model
-from retrycheck.model.intent import NO_EFFECT, ONCE_PER_STEP
+from retrycheck.model.intent import NO_EFFECT, ONCE_PER_STEP, Flow
 from retrycheck.planner.intent.effects import ask_for_declaration, decide_once_per
 from retrycheck.planner.intent.flows import decide_flow
 from retrycheck.planner.intent.static_premises import add_model_premises
@@ -82,16 +83,20 @@ def iter_goals(model: Model, options: RunOptions) -> Iterator[IntentGoal]:
             f"{name}/{requirement}", name, bounds["inputs"], bounds["faults"], intent.open_topics
         )
 
-    covered = {external for flow in intent.flows.values() for external in flow.covers}
+    covering_flows = defaultdict[str, dict[str, Flow]](dict)
+    for name, flow in intent.flows.items():
+        for external_name in flow.covers:
+            covering_flows[external_name][name] = flow
     goals = [
         replace(create_goal(name, FLOW_REQUIREMENT, flow.bounds), flow=flow)
         for name, flow in intent.flows.items()
     ]
     for name, external in model.externals.items():
         effect = intent.effects.get(name, NO_EFFECT)
-        needs_answer = external.idempotency in ("none", "by_key") and name not in covered
+        needs_answer = external.idempotency in ("none", "by_key")
         if effect.once_per != ONCE_PER_STEP and (effect.once_per or needs_answer):
             goal = create_goal(name, EFFECT_REQUIREMENT, effect.bounds)
+            goal = goal if effect.once_per else replace(goal, covering_flows=covering_flows[name])
             goals.append(
                 replace(goal, external=external, effect=effect, use_rules=options.use_rules)
             )

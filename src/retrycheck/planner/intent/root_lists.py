@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from itertools import combinations, combinations_with_replacement, permutations
+from itertools import combinations, combinations_with_replacement
 from typing import NamedTuple
 
 from retrycheck.analysis.call_graphs import can_give_input
@@ -21,6 +21,7 @@ from retrycheck.model.steps import (
     get_step_target,
     iter_steps,
 )
+from retrycheck.slices.root_lists import Source, create_root_list
 from retrycheck.slices.slices import RootList
 
 # A list has more than the usual setup roots only if its rows need them.
@@ -46,7 +47,6 @@ class _Source(NamedTuple):
     inserted: frozenset[_Target]
     enabled: frozenset[_Target]
     names_two_rows: bool
-    has_sequence: bool
 
 
 class _Inserters(NamedTuple):
@@ -90,9 +90,11 @@ def list_root_lists(
 
 
 def _combine_sources(
-    sources: Sequence[_Source], bounds: RootBounds, max_setup_count: int
+    sources: Sequence[_Source],
+    bounds: RootBounds,
+    max_setup_count: int,
 ) -> RootLists:
-    limits, is_complete = dict[tuple[_Source, ...], int](), True
+    lists, is_complete = dict[tuple[str, ...], RootList](), True
     for root_count in range(1, bounds.input_count + 1):
         fault_limit = max(0, bounds.fault_count - root_count + 1)
         for chosen in combinations_with_replacement(sources, root_count):
@@ -105,13 +107,15 @@ def _combine_sources(
             )
             is_complete &= needed_count <= max_setup_count
             setup_count = min(max(needed_count, _USUAL_SETUP_ROOT_COUNT), max_setup_count)
-            for order in _iter_orders(chosen, setups, setup_count):
-                is_single = root_count == 1 and len(order) <= 1 + needs[0].root_count
+            for roots in _iter_combinations(chosen, setups, setup_count):
+                is_single = root_count == 1 and len(roots) <= 1 + needs[0].root_count
                 limit = bounds.single_fault_count if is_single else fault_limit
-                limits[order] = max(limits.get(order, 0), limit)
-                if len(limits) > MAX_ROOT_LIST_COUNT:
-                    return RootLists(_sort_lists(limits)[:MAX_ROOT_LIST_COUNT], False)
-    return RootLists(_sort_lists(limits), is_complete)
+                item = create_root_list(roots, limit)
+                if limit > lists.setdefault(item.operations, item).fault_limit:
+                    lists[item.operations] = item
+                if len(lists) > MAX_ROOT_LIST_COUNT:
+                    return RootLists(_sort_lists(lists)[:MAX_ROOT_LIST_COUNT], False)
+    return RootLists(_sort_lists(lists), is_complete)
 
 
 class _SourceDescriber:
@@ -146,9 +150,8 @@ class _SourceDescriber:
                 written.update([target] * (is_enabling or target[0] in self._inserted_tables))
                 if isinstance(step, Insert) and self._tables[step.table].initial == "absent":
                     inserted.add(target)
-        has_sequence = any(type_.kind == "sequence" for type_ in reached[0].input.fields.values())
         sets = frozenset(written), frozenset(accessed), frozenset(inserted), frozenset(enabled)
-        return _Source(names, *sets, names_two_rows, has_sequence)
+        return _Source(names, *sets, names_two_rows)
 
     def _list_reached_operations(self, names: tuple[str, ...]) -> list[Operation]:
         reached = list(names)
@@ -213,23 +216,13 @@ def _list_setup_sources(sources: Sequence[_Source], chosen: Sequence[_Source]) -
     return setups
 
 
-def _iter_orders(
+def _iter_combinations(
     chosen: Sequence[_Source], setups: Sequence[_Source], max_count: int
-) -> Iterator[tuple[_Source, ...]]:
-    """Only a `sequence` shows the order in which different sources produce their roots."""
+) -> Iterator[list[Source]]:
     for count in range(max_count + 1):
         for added in dict.fromkeys(combinations(setups, count)):
-            roots = tuple(sorted((*chosen, *added), key=lambda source: source.operations))
-            is_ordered = len({source for source in roots if source.has_sequence}) > 1
-            yield from permutations(roots) if is_ordered else (roots,)
+            yield [source.operations for source in (*chosen, *added)]
 
 
-def _sort_lists(limits: Mapping[tuple[_Source, ...], int]) -> tuple[RootList, ...]:
-    return tuple(
-        RootList(
-            tuple(name for source in roots for name in source.operations),
-            tuple(index for index, source in enumerate(roots) for _ in source.operations),
-            limits[roots],
-        )
-        for roots in sorted(limits, key=len)
-    )
+def _sort_lists(lists: Mapping[tuple[str, ...], RootList]) -> tuple[RootList, ...]:
+    return tuple(sorted(lists.values(), key=lambda item: item.message_indexes[-1]))

@@ -5,13 +5,15 @@ from msgspec.structs import replace
 from retrycheck.model.intent import DEFAULT_FAULT_BOUND
 from retrycheck.planner.intent.composition import build_composed_slice, lower_operation
 from retrycheck.planner.intent.cuts import Counts, Cut
-from retrycheck.planner.intent.endless_waits import iter_endless_waits
+from retrycheck.planner.intent.endless_waits import find_endless_wait
+from retrycheck.planner.intent.key_types import find_mixed_key
 from retrycheck.planner.intent.needed_bounds import (
     MAX_RAISED_INPUT_BOUND,
     count_needed_roots,
     count_summed_roots,
     find_stored_limits,
 )
+from retrycheck.planner.intent.resettable_guards import count_resetting_roots
 from retrycheck.planner.intent.returned_identifiers import call_generator
 from retrycheck.planner.intent.root_lists import (
     MAX_ROOT_LIST_COUNT,
@@ -21,9 +23,11 @@ from retrycheck.planner.intent.root_lists import (
 )
 from retrycheck.planner.intent.verdicts import IntentGoal
 from retrycheck.planner.intent.views import RunView
+from retrycheck.schema.facts import Fact
 from retrycheck.schema.requirements import Bounds
 from retrycheck.schema.verdicts import UnknownCause
 from retrycheck.semantics.bounds.returned_values import find_returned_values
+from retrycheck.slices.facts import sort_facts
 from retrycheck.slices.slices import RootList, Slice, edit_composition
 
 _Obstacle = tuple[UnknownCause, str]
@@ -65,12 +69,15 @@ def build_searched_slice(
     roots = list_root_lists(operations, draft.tables, root_names, bounds)
     if not roots.is_complete and bounds != declared:
         roots = list_root_lists(operations, draft.tables, root_names, bounds := declared)
+    wait = find_endless_wait(view, cut) if goal.flow and goal.flow.final_state else set[Fact]()
     if not roots.is_complete:
         obstacle = _TOO_MANY_ROOTS
     elif needed_count > bounds.input_count:
         obstacle = _describe_needed_roots(needed_count)
-    elif goal.flow and goal.flow.final_state and (wait := next(iter_endless_waits(view, cut), "")):
+    elif isinstance(wait, str):
         obstacle = "unsupported_feature", f"cannot prove it: {wait}."
+    elif clause := find_mixed_key(draft):
+        obstacle = "unconfirmed", clause
     has_later_rows = (
         limits.is_too_far
         or limits.input_count > bounds.input_count
@@ -80,9 +87,12 @@ def build_searched_slice(
     slice_ = edit_composition(
         slice_, input_bound=bounds.input_count, infallible_operations=tuple(sorted(cut.infallible))
     )
-    if (summed_count := count_summed_roots(counts)) > bounds.input_count:
+    if not isinstance(wait, str):
+        slice_ = replace(slice_, facts=sort_facts(wait.union(slice_.facts)))
+    further_count = max(count_summed_roots(counts), Bounds().inputs + count_resetting_roots(draft))
+    if further_count > bounds.input_count:
         longer = list_root_lists(
-            operations, draft.tables, root_names, RootBounds(summed_count, 0, 0)
+            operations, draft.tables, root_names, RootBounds(further_count, 0, 0)
         )
         known = {item.operations for item in roots.lists}
         further = tuple(item for item in longer.lists if item.operations not in known)

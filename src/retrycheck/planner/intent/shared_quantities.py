@@ -45,7 +45,7 @@ from retrycheck.slices.slices import ORACLE
 # No model can name a column so. A counted update sets it to 0, by arithmetic, so that it counts
 # at its commit like the real one, and changes nothing.
 COUNT_COLUMN = "count()"
-_COUNT_ASSIGNMENTS: dict[str, Expression] = {COUNT_COLUMN: Binary("+", Constant(0), Constant(0))}
+COUNT_ASSIGNMENTS: dict[str, Expression] = {COUNT_COLUMN: Binary("+", Constant(0), Constant(0))}
 
 
 def abstract_quantities(view: RunView, operation: Operation) -> Operation:
@@ -142,7 +142,7 @@ def expand_update(step: Update) -> tuple[Step, ...]:
     is_match = create_choice_test(name)
     steps.append(Call(NO_INDEX, ORACLE, binding=name))
     if step.counts:
-        steps.append(replace(step, assignments=_COUNT_ASSIGNMENTS, where=step.where and is_match))
+        steps.append(replace(step, assignments=COUNT_ASSIGNMENTS, where=step.where and is_match))
     elif step.binding is not None:
         steps.append(Let(NO_INDEX, ((step.binding, is_match),)))
     return tuple(steps)

@@ -19,6 +19,7 @@ class IntentGoal(Value, frozen=True):
     """All that an obligation reads outside the services. It has `flow`, or else `external`.
 
     `name` is that of the flow or the external. The two bounds are the effective ones.
+    `covering_flows` has those that cover an external without `once_per`.
     """
 
     id: str
@@ -30,6 +31,7 @@ class IntentGoal(Value, frozen=True):
     external: External | None = None
     effect: Effect = Effect()
     use_rules: bool = True
+    covering_flows: dict[str, Flow] = {}
 
     @property
     def key(self) -> tuple[str, ...]:

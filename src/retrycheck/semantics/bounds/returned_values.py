@@ -69,10 +69,9 @@ def find_returned_values(slice_: Slice) -> ReturnedValues:
             for left, right in pairwise(group):
                 neighbors.setdefault(left, set()).add(right)
                 neighbors.setdefault(right, set()).add(left)
-    roots = {name for item in slice_.composition.root_lists for name in item.operations}
     root_fields = {
         _get_field_node(operations[name], field)
-        for name in roots
+        for name in slice_.composition.root_operations
         for field in operations[name].input.fields
     }
     initial_columns = {

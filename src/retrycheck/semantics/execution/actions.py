@@ -80,7 +80,8 @@ DELETED_ROW = "deleted_row"
 NEW_VERSION = "new_version"
 COMMIT = "commit"
 
-# At `Environment.copy_counters`, a redelivery beside a running attempt adds a copy of the message.
+# At `Environment.copy_counters`, a redelivery beside a running attempt adds a copy of the message,
+# unless the operation has a retry window.
 # With this `index` it adds none, so the return of either attempt settles the record. At
 # `Environment.late_acknowledgers`, a redelivery with this `index` leaves a settled input settled.
 SAME_RECORD = 0

@@ -24,6 +24,7 @@ from retrycheck.semantics.execution.transition import (
 from retrycheck.semantics.properties.monitors import Monitor
 
 _START_STEP = Let(IMPLICIT_RETURN_INDEX, ())
+_FREE_KINDS = (actions.STALE, actions.FORGET_KEYS, actions.FORGET_ROWS, actions.FORGET_TABLE)
 _ENDS_OF_LOST_CALL = (actions.TIMEOUT, actions.RESEND, actions.CRASH)
 
 
@@ -113,11 +114,14 @@ def count_start(transition: Transition, monitor: Monitor) -> None:
 
 
 def charge_fault(transition: Transition) -> None:
-    """The end of a lost call is no further fault, nor is a drop after a failed attempt."""
+    """The end of a lost call is no further fault, nor is a drop after a failed attempt.
+
+    A `retention` ends without any failure.
+    """
     action, state, limit = transition.action, transition.source, transition.context.fault_limit
     if action.kind == actions.STOP_FAULTS:
         transition.update_state(fault_count=limit)
-    if action.kind not in actions.FAULT_KINDS or action.kind == actions.STALE:
+    if action.kind not in actions.FAULT_KINDS or action.kind in _FREE_KINDS:
         return
     if action.slot is not None and (attempt := state.slots[action.slot]):
         point = transition.context.programs[attempt.input_index].points[attempt.point]

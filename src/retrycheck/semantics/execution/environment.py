@@ -60,6 +60,7 @@ class Environment(Value, frozen=True):
     that can apply a call late, and `varying_callees` the callees whose repeats yield any result.
     `retry_windows` has those that are shorter than some `retention`, in seconds, by operation.
     `summed_windows` has those that a composition bounds from the start of a root.
+    `delayed_windows` adds each `start_delay`, and so bounds an input that has not started yet.
     The operations of `connected` are exempt from `loses_connections`. At `copy_counters`, all
     copies of a message are one input, which counts them. With `observes_records`, a final state or
     an expiry can tell a further copy from a second delivery of one record, so both are offered.
@@ -75,6 +76,7 @@ class Environment(Value, frozen=True):
     retry_windows: dict[str, int] = {}
     summed_windows: dict[str, int] = {}
     connected: frozenset[str] = frozenset()
+    delayed_windows: dict[str, int] = {}
     copy_counters: frozenset[str] = frozenset()
     observes_records: bool = False
     late_acknowledgers: frozenset[str] = frozenset()
@@ -111,6 +113,7 @@ def resolve_environment(slice_: Slice, semantics: Semantics) -> Environment:
     return Environment(
         retry_windows=retry_windows,
         summed_windows=sum_windows(slice_, retry_windows) if slice_.composition else {},
+        delayed_windows=_add_start_delays(slice_, retry_windows, semantics),
         has_alternatives=semantics == "may",
         loses_connections=loses_connections,
         connected=connected if loses_connections else frozenset(),
@@ -132,6 +135,22 @@ def resolve_environment(slice_: Slice, semantics: Semantics) -> Environment:
             name for name in slice_.callees if not replays_result(facts, name, semantics)
         ),
     )
+
+
+def _add_start_delays(
+    slice_: Slice, windows: dict[str, int], semantics: Semantics
+) -> dict[str, int]:
+    """Only a continuation waits for its start. In a composition, may adds those of its senders."""
+    facts, delayed = {fact.path: fact.value for fact in slice_.facts}, {}
+    for operation in list_operations(slice_):
+        name = operation.name
+        can_wait = name in slice_.continuations and operation.kind != "request"
+        delay = (
+            resolve_fact(facts, ("operations", name, "start_delay"), semantics) if can_wait else 0
+        )
+        if name in windows and isinstance(delay, int):
+            delayed[name] = windows[name] + delay
+    return sum_windows(slice_, delayed) if slice_.composition and semantics == "may" else delayed
 
 
 def sum_windows(slice_: Slice, windows: dict[str, int]) -> dict[str, int]:

@@ -159,13 +159,14 @@ class Interpreter(Machine):
         return self.context.programs[input_index].operation in self.environment.copy_counters
 
     def _can_share_record(self, state: State, input_index: int) -> bool:
+        operation = self.context.programs[input_index].operation
         if state.deliveries[input_index].is_settled:
-            operation = self.context.programs[input_index].operation
             return operation in self.environment.late_acknowledgers
         return (
             self.environment.observes_records
             and self._counts_copies(input_index)
             and input_index >= self.context.lineage.root_count
+            and operation not in self.environment.retry_windows
         )
 
     def _can_stop_faults(self, state: State) -> bool:

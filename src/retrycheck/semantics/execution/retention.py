@@ -2,9 +2,8 @@
 
 All that one input stored on one target vanishes at once, while no attempt is running, and never has
 to. If the operation's `retry_window` is shorter than `retention`, this happens only after the
-input's last attempt. If its window and that of a continuation are shorter together, it also happens
-only after the continuation's last attempt. A continuation's window begins at the commit or send
-that gives it the input.
+input's last attempt. If its window, and the `start_delay` and the window of a continuation, are
+shorter together, it also happens only after the continuation's last attempt.
 
 The initial rows of a table vanish together, and no window protects them, since their age is
 unknown. They stay if the table has `initial: any` and a step of the slice inserts into it: an
@@ -77,21 +76,26 @@ def forget_entries(transition: Transition, input_index: int) -> None:
         _end_input(transition, input_index, admits_copy=transition.counts_copies(input_index))
     if context.slice.composition is not None:
         # May ends the inputs of the same root, whose windows add up. Must ends all that arrived.
-        environment, root = transition.environment, context.lineage.list_ancestors(input_index)[-1]
+        # No delay concerns the senders of the input, or a copy, which its own window includes.
+        environment, ancestors = transition.environment, context.lineage.list_ancestors(input_index)
+        senders = {context.programs[index].operation for index in ancestors}
+        started = environment.summed_windows if environment.has_alternatives else windows
         for index, program in enumerate(context.programs):
-            is_short = windows.get(program.operation, retention) < retention
+            bounds = started if program.operation in senders else environment.delayed_windows
             has_arrived = index >= context.lineage.root_count or state.deliveries[index].is_started
             if environment.has_alternatives:
-                is_short = environment.summed_windows.get(program.operation, retention) < retention
-                has_arrived = context.lineage.list_ancestors(index)[-1] == root
-            if is_short and has_arrived:
+                has_arrived = context.lineage.list_ancestors(index)[-1] == ancestors[-1]
+            if has_arrived and bounds.get(program.operation, retention) < retention:
                 _end_input(transition, index)
         return
     for index, program in enumerate(context.programs):
         uses_target = any(
             target in (getattr(s, "table", None), getattr(s, "target", None)) for s in program.steps
         )
-        is_within = window + windows.get(program.operation, retention) < retention
+        is_within = (
+            window + transition.environment.delayed_windows.get(program.operation, retention)
+            < retention
+        )
         if uses_target and is_within and context.lineage.are_linked(input_index, index):
             _end_input(transition, index)
 

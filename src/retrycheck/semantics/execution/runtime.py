@@ -244,10 +244,11 @@ def _preserves_publish_order(
     """Return whether messages reach `topic` in the order of production.
 
     Without `publish_order`, the outboxes decide. Without a source, only must keeps the order.
+    May does not trust `preserved` if one source can overtake another.
     """
     declared = facts.get(("topics", topic, "publish_order"))
     if declared is not None:
-        return declared == "preserved"
+        return declared == "preserved" and not (semantics == "may" and sources.can_overtake)
     orders = [
         resolve_fact(facts, ("outboxes", name, "ordering"), semantics) for name in sources.outboxes
     ]

@@ -113,6 +113,11 @@ class Transition:
         operation = self.context.programs[input_index].operation
         return is_arisen and operation in self.environment.copy_counters
 
+    def can_add_copy(self, input_index: int) -> bool:
+        """A copy has a retry window of its own, which a redelivery must not get."""
+        operation = self.context.programs[input_index].operation
+        return self.counts_copies(input_index) and operation not in self.environment.retry_windows
+
     def settle_input(self, input_index: int, is_dropped: bool | None = None) -> None:
         """Acknowledge or drop the input, or one of its copies."""
         delivery = self.state.deliveries[input_index]

@@ -57,5 +57,5 @@ services:
 runtime:
   operations:
     payouts.pay: {routing: round_robin, retry_window: 1m}
-    payouts.resend: {routing: round_robin, retry_window: 1h}
+    payouts.resend: {routing: round_robin, start_delay: 10m, retry_window: 1h}
     gateway.send: {routing: round_robin, delivery: at_least_once, early_inputs: excluded, retry_window: 1h}

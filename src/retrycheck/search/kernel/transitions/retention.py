@@ -62,6 +62,15 @@ def _end_input(machine: Machine, input_index: int, admits_copy: bool) -> None:
 
 
 @compiled
+def _is_sender_or_copy(machine: Machine, index: int, input_index: int) -> bool:
+    """Return whether `index` has the operation of `input_index`, or of one of its ancestors."""
+    inputs, ancestor = machine.scenario.inputs, input_index
+    while ancestor != NONE and inputs[ancestor].operation != inputs[index].operation:
+        ancestor = inputs[ancestor].parent
+    return ancestor != NONE
+
+
+@compiled
 def _end_windows(machine: Machine, retention_index: int) -> None:
     """End the acting input and those linked to it, if their windows are within the retention."""
     input_index, seconds = (
@@ -84,6 +93,8 @@ def _end_windows(machine: Machine, retention_index: int) -> None:
             if has_alternatives(machine):
                 window = get_operation(machine, index).summed_window
                 has_arrived = find_root(machine, index) == find_root(machine, input_index)
+            if not _is_sender_or_copy(machine, index, input_index):
+                window = get_operation(machine, index).delayed_window
             if has_arrived and NONE < window < seconds:
                 _end_input(machine, index, False)
         return
@@ -93,7 +104,7 @@ def _end_windows(machine: Machine, retention_index: int) -> None:
     for index in range(machine.scenario.input_count):
         other = get_operation(machine, index)
         if (
-            NONE < other.retry_window < seconds - window
+            NONE < other.delayed_window < seconds - window
             and is_listed(machine.model, other.used_retentions, retention_index)
             and are_linked(machine, input_index, index)
         ):

@@ -279,7 +279,7 @@ def _is_charged(machine: Machine, kind: int) -> bool:
     if kind == ActionKind.DROP:
         flags = read_number(machine, get_acting_input(machine).delivery_cell)
         return not flags & Delivery.IS_STARTED
-    return ActionKind.REDELIVER <= kind <= ActionKind.FORGET_TABLE or (
+    return ActionKind.REDELIVER <= kind <= ActionKind.LATE or (
         ActionKind.EXPIRE <= kind <= ActionKind.LAG
     )
 

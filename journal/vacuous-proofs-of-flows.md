@@ -1,0 +1,42 @@
+# Proofs of flows that no search could have broken
+
+All labels are model-labelled.
+
+## The problem
+
+An independent test, by a model, had `used <= 2 * bought` proven without any guard. It also had two cancellations of one paid order proven, and two approved claims
+for one shipment. The roots and faults of the search were guessed from shared tables and from the constants of the conditions, and each gap in the guess was a proof.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More patterns in the planner: split a topic by its literals, follow `assume`, multiply factors | Not built. Each closes one case |
+| Ignore all guards, and require a violation | Rejected on paper: the test `if not exists(payment): fail` is ignored too, so two cancellations suffice and the payment is never added |
+| Ignore the guards that the counted path writes | Rejected on paper: `where: status == approved, set: {status: paid}` is a guard and a prerequisite at once |
+| Let each write be lost and each call omit its key, and require a violation of the condition | It keeps prerequisites. But one redelivery then breaks `<= 1` with a single root, and a condition that holds by causality can never be broken |
+| The same slice, with one attempt for each input, and a witness for each pair of counts | **Chosen** |
+
+`checker/needed_lists.py` takes the smallest lists that reach each count from the marks of the search that has just ended, which costs nothing. The sum of two such
+lists always suffices for both counts. If the planned lists have that sum, no further search could raise the bound, and none runs. Otherwise the slice without guards
+shows the smallest part of the sum in which the counts meet, and the proof must cover it.
+
+- **Faults are computed, not searched.** Without its guard, a poller repeats for free, so the witness needs no fault where the real design needs one for each repeat.
+- **The whole sum is optional.** Two counts of a topic with three stages would need six roots of any type. It is searched within the limits of a trial, and a violation counts.
+- **Resets** need a root that is no setup: three scans set a status, reset it and set it again. A cycle in the values of a column adds lists of three or four roots, also within those limits.
+- **A replay** accepts any list of the slice's roots, since the plan does not have the added ones.
+
+## The same kind, elsewhere
+
+| Gap | Change |
+|---|---|
+| Roots were computed on the cut, so a cycle outside it removed one, and every topic behind a cycle got one | Only a cycle that nothing else in the whole model leads to gets roots |
+| A branch behind a limit had to be reached only if the limit was a literal | `checker/limit_tests.py` follows counters through columns, messages and bindings |
+| Each expiry cost a fault, so a second guard with a `retention` gave a proof | An expiry is free. That exposed a redelivery that got a retry window of its own, which it no longer does |
+| An `int` and a string never met in one row | Unknown |
+| All `sequence` fields were one counter | Only those of one field and channel are, except under `ordering` |
+| A flow without any limit on a call silenced `once_per` | The external keeps its question |
+
+## Cost
+
+The generated company with flows runs no search without guards, since one root reaches each count.

@@ -1,0 +1,19 @@
+# A second event charges again after both the row and the provider key have expired.
+# expect psp/once_per: not_proven
+topics:
+  orders: {fields: {event_id: string, order_id: string}, identity: event_id}
+externals:
+  psp: {idempotency: by_key, once_per: order_id, retention: 24h}
+services:
+  billing:
+    tables:
+      done: {key: order_id, initial: absent, retention: 30d}
+    operations:
+      charge:
+        subscribe: orders
+        steps:
+          - {read: done, key: input.order_id, as: found}
+          - {if: exists(found), then: {return: ok}}
+          - {call: psp, key: input.order_id}
+          - {insert: done, key: input.order_id, on_conflict: ignore}
+runtime: {operations: {billing.charge: {delivery: at_least_once, retry_window: 1h}}}
