@@ -24,10 +24,17 @@ The result is stored with the rollout, because only that check has both models. 
 **Measured.** All 10 reviewed mutants and the 5 known pairs now fail the gate. Of the 100 pairs of a faulty design and its repair in `tests/cases` (without `handlers`), none that passed before is blocked now.
 Of the safe edits in `tests/rollout/edits`, four now need a review, as intended: two remove an inbox, one a lock, and one a call.
 
+A further 1,000 mutants of 191 proven models, with another seed, left 372 proven. The first version passed 48 of them, which its author read (model-labelled).
+Nine were deleted work or a lost protection, and led to the rules below. Of 107 faulty mutants that were put behind a known finding on their target and decided within the time limit, none passed.
+
 **Wrong guesses.**
+
+- A deleted step passed if another route did its work with the same key, as in the last step of a safe order. Three mutants deleted real work that way, because the other route had other values or a condition. The exemption is gone.
+- A `bookkeeping` write could always be deleted. Two mutants so lost a stored result that a later step read.
+- A `where` and a read with an `if` were equal in both directions, a row lock was known by its table alone, and an update could move before the insert of its row.
 
 - Steps with equal keys and values were to be merged into one piece of work. Deleting one of two branches then looks like a narrower condition, so a merge must imply the old condition.
 - Each earlier call's success was to be a guard. Every swap of two steps would then be a weakening, although the search checks those.
 - The outcome of a provider and that of the operation which now calls it were unrelated, so moving a charge behind a callee lost a guard. Paired steps now pair their outcomes.
 
-**Limits.** A negated test of an input field is a changed business condition, and passes. So does another value in a write. An operation with over 300 variables fails closed.
+**Limits.** A negated test of an input field or of a sum is a changed business condition, and passes. So does another value in a write. An operation with over 300 variables fails closed.

@@ -4,6 +4,7 @@ Those named `blind_` were written from the user documents alone, and `aimed_` at
 """
 
 import asyncio
+import json
 import time
 from pathlib import Path
 
@@ -224,3 +225,19 @@ def test_new_outbox_is_safe_on_a_topic_without_an_order():
         ("\n       ordering: {key: sku}", "\n       ordering: none"),
     )
     assert is_proven(RolloutCheck(*edit, OPTIONS).build_rollout())
+
+
+def test_further_case_of_a_long_match_is_compared():
+    def load_match(case_count):
+        names = [f"c{index}" for index in range(150)]
+        cases = {name: {"call": "psp", "key": ["input.id", name]} for name in names[:case_count]}
+        operation = {
+            "request": {"fields": {"id": "string", "country": names}, "identity": "id"},
+            "steps": {"match": "input.country", "cases": cases},
+        }
+        externals = {"psp": {"idempotency": "by_key", "once_per": "step"}}
+        services = {"billing": {"operations": {"charge": operation}}}
+        return load_text(json.dumps({"externals": externals, "services": services}))
+
+    rollout = RolloutCheck(load_match(145), load_match(146), OPTIONS).build_rollout()
+    assert rollout is None

@@ -32,6 +32,8 @@ SHIP = "{call: carrier, key: input.id}"
 CLAIM = "{insert: inbox, key: input.id, on_conflict: ignore, as: is_new}"
 READ = "{read: accounts, key: input.account, as: account}"
 LOCKING_READ = READ.replace("as:", "for_update: true, as:")
+OTHER_READ = "{read: accounts, key: input.id, as: other}"
+CREATE = "{insert: accounts, key: input.account, on_conflict: ignore}"
 LOG = "{insert: log, key: input.id, on_conflict: ignore}"
 STOP = "{return: ok}"
 
@@ -153,6 +155,26 @@ WEAKENING_EDITS = {
         [build_update("row.version < input.version")],
         [build_update("row.version != input.version")],
         "accounts.version",
+    ),
+    "if for where": (
+        [build_update(IS_OPEN)],
+        [READ, build_if("account.status == open", UPDATE)],
+        "its own `where`",
+    ),
+    "second row lock": (
+        [
+            build_transaction(
+                LOCKING_READ, OTHER_READ.replace("as:", "for_update: true, as:"), UPDATE
+            )
+        ],
+        [build_transaction(LOCKING_READ, OTHER_READ, UPDATE)],
+        "the row lock of accounts",
+    ),
+    "update before its insert": ([CREATE, UPDATE], [UPDATE, CREATE], "the insert of its row"),
+    "deleted record": (
+        [LOG, "{read: log, key: input.id}", SHIP],
+        ["{read: log, key: input.id}", SHIP],
+        "still read",
     ),
     "no lock": ([build_lock("account", UPDATE)], [UPDATE], "`lock: account`"),
     "lower isolation": (

@@ -107,3 +107,13 @@ def test_client_publishes_to_a_server_of_an_earlier_release(sqlite_deployment):
     client = sqlite_deployment.create_client(server, token=token)
     files = {"model.yaml": TOPIC.encode()}
     assert client.publish_component("p", "orders", files, revision=Revision("a", 1)).version == 1
+
+
+def test_used_key_with_another_revision_is_refused(project):
+    def publish_revision(commit, committed_at):
+        revision = {"commit": commit, "committed_at": committed_at}
+        headers = {"Idempotency-Key": project.name}
+        return project.publish("orders", TOPIC, headers, revision=revision).get("code")
+
+    assert [publish_revision("a", 1), publish_revision("a", 1)] == [None, None]
+    assert publish_revision("b", 2) == "idempotency_key_reused"

@@ -101,12 +101,12 @@ def open_transport(arguments: argparse.Namespace) -> Iterator[Transport]:
 
 @contextlib.contextmanager
 def announce_run(
-    transport: Transport, verb: str, run_id: str, base_id: str | None
+    transport: Transport, verb: str, run_id: str, base_id: str | None, allow_weakened: bool
 ) -> Iterator[None]:
     """Print the address of a run, and after Ctrl-C the commands that get or cancel it."""
     try:
         print(
-            f"{verb} {run_id}: {get_page_url(transport, run_id, base_id)}",
+            f"{verb} {run_id}: {get_page_url(transport, run_id, base_id, allow_weakened)}",
             file=sys.stderr,
             flush=True,
         )

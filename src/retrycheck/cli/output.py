@@ -125,7 +125,8 @@ class ReportWriter:
         base_json: bytes | None = None,
     ) -> ExitCode:
         """Wait for a run and its base, and download only what the output needs."""
-        self._settings = self._settings._replace(page_url=get_page_url(transport, run_id, base_id))
+        page_url = get_page_url(transport, run_id, base_id, self._settings.allow_weakened)
+        self._settings = self._settings._replace(page_url=page_url)
         transport.deadline = self._deadline
         try:
             if base_json is not None:

@@ -110,7 +110,9 @@ def run_command(arguments: argparse.Namespace) -> int:
         if (run := status.run) is not None and arguments.no_wait:
             print(run.id)
         elif run is not None:
-            with announce_run(transport, "the new head is", run.id, run.base):
+            with announce_run(
+                transport, "the new head is", run.id, run.base, arguments.allow_weakened
+            ):
                 try:
                     writer.note_project(transport, run)
                     writer.write_run_report(transport, run.id, run.base)

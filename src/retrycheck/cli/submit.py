@@ -86,7 +86,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             writer.note_invalid_base(" ".join(arguments.base), base.error)
         if base_id is None or base_id != run.base:
             writer.note_missing_base_model()
-        with announce_run(transport, "submitted", run.id, base_id):
+        with announce_run(transport, "submitted", run.id, base_id, arguments.allow_weakened):
             writer.note_project(transport, run)
             return writer.write_run_report(transport, run.id, base_id, base.report_json)
 

@@ -85,9 +85,12 @@ def wait_for_comparison(
     return comparison
 
 
-def get_page_url(transport: Transport, run_id: str, base_id: str | None = None) -> str:
+def get_page_url(
+    transport: Transport, run_id: str, base_id: str | None = None, allow_weakened: bool = False
+) -> str:
     """Return the address of the web report."""
     query = "" if base_id is None else f"?base={quote_name(base_id)}"
+    query += f"{'&' if query else '?'}allow_weakened=true" if allow_weakened else ""
     return f"{transport.get_current_url()}{get_run_path(run_id)}/page{query}"
 
 

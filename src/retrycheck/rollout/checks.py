@@ -1,5 +1,7 @@
 """The checks of one edit against its base: the model to run, and the verdicts from its report."""
 
+import contextlib
+import sys
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -31,10 +33,24 @@ from retrycheck.schema.options import RunOptions, is_selected
 from retrycheck.schema.report import ROLLOUT_SUFFIX, FurtherCalls, ModelWeakening, Rollout
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 
+# The alignment takes seven frames for each of up to 160 levels of nested steps.
+_RECURSION_LIMIT = 4000
+
+
+@contextlib.contextmanager
+def _raise_recursion_limit() -> Iterator[None]:
+    previous_limit = sys.getrecursionlimit()
+    sys.setrecursionlimit(max(previous_limit, _RECURSION_LIMIT))
+    try:
+        yield
+    finally:
+        sys.setrecursionlimit(previous_limit)
+
 
 class RolloutCheck:
     """`mixed` is the model of both releases, or `None` if no operation needs a search."""
 
+    @_raise_recursion_limit()
     def __init__(self, base: LoadedModel, edit: LoadedModel, options: RunOptions) -> None:
         self._base, self._edit, self._options = base, edit, options
         self._releases = releases = pair_releases(base.model, edit.model)

@@ -85,6 +85,16 @@ def _is_backlog(overdue_checks: bytes) -> bool:
     return len(split_task_keys(overdue_checks)) > MAX_SLOW_CHECK_COUNT
 
 
+def get_last_long_run_time(transaction: Transaction) -> float | None:
+    """Return the time at which the last one ended."""
+    ((finished_at,),) = transaction.query(
+        "SELECT max(finished_at) FROM runs WHERE submitter = ? AND deadline_seconds = ?",
+        SERVICE_SUBMITTER,
+        _LONG_DEADLINE_SECONDS,
+    )
+    return None if finished_at is None else float(finished_at)
+
+
 def _count_long_runs(transaction: Transaction) -> int:
     ((count,),) = transaction.query(
         "SELECT count(*) FROM runs WHERE finished_at IS NULL AND submitter = ? "

@@ -23,7 +23,7 @@ from retrycheck.schema.values import compute_digest
 from retrycheck.service.coordinator import Coordinator
 from retrycheck.service.errors import RequestError, UnavailableError
 from retrycheck.service.gate import WAIT_SECONDS, Gate
-from retrycheck.service.long_runs import SERVICE_SUBMITTER
+from retrycheck.service.long_runs import SERVICE_SUBMITTER, get_last_long_run_time
 from retrycheck.service.pending_names import PendingNameCache
 from retrycheck.service.renderer.messages import SummarizeReport
 from retrycheck.service.storage.database import Database
@@ -37,6 +37,7 @@ _TREND_INTERVAL_COUNT = 8
 _CACHED_SUMMARY_COUNT = 128
 _CACHED_OUTCOME_COUNT = 20_000
 _LISTING_SECONDS = 2.0
+_SECONDS_PER_HOUR = 3600
 # The rate of scrapes must not set the load of the store.
 _REFRESH_INTERVAL_SECONDS = 1.0
 _REFRESH_WAIT_SECONDS = 2.0
@@ -69,8 +70,7 @@ class Overview(Collector):
             # An earlier release can have proven what this one does not.
             is_outdated = status.checker_version != self._coordinator.identity.checker_version
             if found is None or is_outdated or not _is_current(found):
-                run_id = await self._check_again(run_id)
-                found = await self._summarize_run(run_id, end_time)
+                run_id, found = await self._summarize_again(run_id, end_time)
             if found is None:
                 message = f"the head of {project.name} has no report: see {run_id}"
                 raise RequestError(HTTPStatus.UNPROCESSABLE_ENTITY, "run_failed", message)
@@ -80,7 +80,8 @@ class Overview(Collector):
         for timestamp, key in await self._database.run(
             Mode.READ, sample_head_runs, project.name, times
         ):
-            if (old := await self._summarize_run(key, end_time)) and old.is_whole:
+            old = head if key == project.run else await self._summarize_run(key, end_time)
+            if old and old.is_whole:
                 trend.append(TrendPoint(timestamp, key, old.total, old.by_owner, old.by_component))
         pending = [component for component in project.components if component.error]
         return ProjectSummary(project.name, project.version, run_id, head, trend, pending)
@@ -144,10 +145,26 @@ class Overview(Collector):
             summary = self._summaries[run_id] = msgspec.json.decode(content, type=HeadSummary)
         return summary
 
-    async def _check_again(self, run_id: str) -> str:
+    async def _summarize_again(
+        self, run_id: str, end_time: float
+    ) -> tuple[str, HeadSummary | None]:
+        """If today's run is unfinished too, check again after each long run, and once an hour."""
+        daily_id = await self._check_again(run_id)
+        found = await self._summarize_run(daily_id, end_time)
+        if found is not None and not found.is_complete:
+            long_run_time = await self._database.run(Mode.READ, get_last_long_run_time)
+            later_id = await self._check_again(
+                run_id, long_run_time, time.time() // _SECONDS_PER_HOUR
+            )
+            with contextlib.suppress(UnavailableError):
+                if later := await self._summarize_run(later_id, end_time):
+                    return later_id, later
+        return daily_id, found
+
+    async def _check_again(self, run_id: str, *occasion: object) -> str:
         """Return today's run of the files of `run_id`, with the default options."""
         manifest = await self._coordinator.heads.read_manifest(run_id)
-        key = (run_id, get_current_date(), self._coordinator.identity.checker_version)
+        key = (run_id, get_current_date(), self._coordinator.identity.checker_version, *occasion)
         sender = Sender(SERVICE_SUBMITTER, compute_digest(key).hex())
         run = self._submissions.create_run(sender, RunRequest(), VerifiedFiles(manifest))
         return (await self._coordinator.submit_run(run._replace(predecessor_id=run_id))).status.id
@@ -159,7 +176,11 @@ class Overview(Collector):
         if key not in self._outcomes and (seconds := end_time - time.monotonic()) > 0:
             pending = await self._pending_names.read_names(run)
             pending.pop(status.component or "", None)
-            self._outcomes[key] = (await self._gate.judge_run(status.id, pending, seconds)).outcome
+            outcome = (await self._gate.judge_run(status.id, pending, seconds)).outcome
+            base = await self._coordinator.watcher.find_run(str(status.base), timeout_seconds=0)
+            # An invalid base can hide any weakening.
+            needs_review = outcome == "proven" and base.status.state == "invalid"
+            self._outcomes[key] = "unknown" if needs_review else outcome
         return self._outcomes.get(key)
 
 

@@ -11,6 +11,7 @@ also leaves the component pending.
 import asyncio
 import contextlib
 import hashlib
+import time
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from http import HTTPStatus
 from typing import NamedTuple, TypeVar
@@ -63,6 +64,9 @@ from retrycheck.service.submissions import (
 )
 
 _MAX_STORED_DIAGNOSTIC_COUNT = 100
+_RELEASE_TIMEOUT_SECONDS = 6 * DEFAULT_DEADLINE_SECONDS
+# Other publications of the project get the lock in between.
+_RELEASE_PAUSE_SECONDS = 2.0
 
 
 _Reply = TypeVar("_Reply")
@@ -117,7 +121,8 @@ class PublicationService:
     ) -> PublicationStatus:
         project, component, has_project_scope, is_connected = target
         files = await self._manifests.verify_files(*sent)
-        digest = compute_request_digest(body, files, (project, component))
+        order = (body.revision, body.allow_older) if body.revision or body.allow_older else ()
+        digest = compute_request_digest(body, files, (project, component, *order))
         files = self._manifests.build_files(
             files.list_files(get_component_prefix(component)), files
         )
@@ -176,10 +181,23 @@ class PublicationService:
     async def _finish_publication(self, saved: _SavedPublication) -> PublicationStatus:
         self._coordinator.claim_queued_runs()
         for name in saved.followers:
-            # One whose check outlasts the request is tried again by the next publication.
-            with contextlib.suppress(RequestError, StoreError):
-                await self.release_component(saved.status.project, name)
+            if not await self._try_release(saved.status.project, name):
+                self._coordinator.start_task(self._repeat_release(saved.status.project, name))
         return saved.status
+
+    async def _try_release(self, project: str, component: str) -> bool:
+        """Return `False` if the check of `component` has yet to end, or the store is down."""
+        try:
+            await self.release_component(project, component)
+        except (RequestError, StoreError) as error:
+            return not isinstance(error, UnavailableError | StoreError)
+        return True
+
+    async def _repeat_release(self, project: str, component: str) -> None:
+        """If this gives up, or the server stops, the next publication tries again."""
+        end_time = time.monotonic() + _RELEASE_TIMEOUT_SECONDS
+        while time.monotonic() < end_time and not await self._try_release(project, component):
+            await asyncio.sleep(_RELEASE_PAUSE_SECONDS)
 
     async def _read_head(self, project: str) -> Head:
         heads = await self._database.look_up(Mode.READ, projects.get_heads, [project])

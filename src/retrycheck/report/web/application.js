@@ -166,6 +166,17 @@ function handleListKey(event) {
   changeState(() => selectEntry(entry));
 }
 
+function listDeadlineNotices() {
+  const count = report.obligations.filter((x) => [x.cause, x.check_cause].includes("deadline")).length;
+  return count ? [`The deadline left ${formatCount(count, "obligation")} unfinished, so findings may be missing.`] : [];
+}
+
+// The details have the focus after Enter, and their first diagram then takes Left and Right.
+function handleDetailsKey(event) {
+  if (event.target !== details || !["ArrowLeft", "ArrowRight"].includes(event.key)) return;
+  details.querySelector(".diagram")?.dispatchEvent(new KeyboardEvent("keydown", { key: event.key, altKey: event.altKey, metaKey: event.metaKey }));
+}
+
 function showHeader() {
   const [title, ...summary] = wording.summary;
   const { select } = report.options;
@@ -175,7 +186,8 @@ function showHeader() {
   document.getElementById("title").textContent = title;
   const subtitle = document.getElementById("subtitle");
   subtitle.textContent = escapeControls(parts.join(" · "));
-  subtitle.after(...[...wording.settings.notices, ...(wording.rollout?.notes ?? [])].map((text) => createElement("p.notice", text)));
+  const notices = [...wording.settings.notices, ...listDeadlineNotices(), ...(wording.rollout?.notes ?? [])];
+  subtitle.after(...notices.map((text) => createElement("p.notice", text)));
   const causes = wording.root_causes.map(({ goal, blocked_count: count }, index) => [
     index ? " · " : "Root causes: ",
     createGoalLink(goal),
@@ -185,6 +197,7 @@ function showHeader() {
 }
 
 details.addEventListener("click", handleLinkClick);
+details.addEventListener("keydown", handleDetailsKey);
 query.addEventListener("input", () => changeState(applyFilters));
 query.addEventListener("keydown", handleListKey);
 listElement.addEventListener("keydown", handleListKey);

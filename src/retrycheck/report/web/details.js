@@ -3,6 +3,9 @@
 const MAX_LINK_COUNT = 30;
 const NOTE_HEADINGS = {
   accepted: "Accepted",
+  step: "The step",
+  edit: "If the design is intended",
+  blocker: "The check that blocks it",
   why: "Why this is a violation",
   fix: "The usual fix",
   hint: "Hint",
@@ -74,7 +77,9 @@ function listTrustedMarks({ id, requirement }) {
 }
 
 function listProofSections(obligation) {
-  const bounds = Object.entries(obligation.bounds).map((entry) => entry.join("="));
+  const { intent } = obligation;
+  const limits = intent ? { inputs: obligation.bounds.inputs, faults: intent.fault_bound } : obligation.bounds;
+  const bounds = Object.entries(limits).map((entry) => entry.join("="));
   const itemCount = operations.get(getOperationName(obligation.id))?.item_count;
   const scope = `, for all bounds${itemCount ? ` except items=${itemCount}` : ""}.`;
   const proof =
@@ -96,6 +101,7 @@ function listProofSections(obligation) {
   const factLinks = obligation.consumed_facts.map(createFactLink);
   return [
     createSection("Proof", proof),
+    createListSection("Roots", intent?.roots ?? []),
     createListSection("Consumed facts", factLinks.length ? factLinks : ["No runtime fact."]),
     createListSection("Trusted marks", marks),
     createListSection("Assumptions", assumptionLinks),

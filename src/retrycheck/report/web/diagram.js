@@ -3,6 +3,7 @@
 // With less room than this for each participant, the steps are a plain list.
 const MIN_PARTICIPANT_PIXELS = 84;
 
+const OLD_RELEASE_SUFFIX = "/base";
 const INBOUND_KINDS = ["reply", "timeout"];
 
 // Returns the participants of an event, as formats/lifelines.py does: the ends of an arrow, or one.
@@ -86,7 +87,9 @@ function describeStep(stepLocations, segment, index) {
   const location = step && stepLocations[`${step.operation}#${step.index}`];
   const count = segment.events.length;
   const name = index < count ? `Step ${index + 1} of ${count}` : "Violation";
-  return location ? `${name} · ${formatLocation(location)}` : name;
+  if (!location) return name;
+  const isInBase = step.operation.endsWith(OLD_RELEASE_SUFFIX);
+  return `${name} · ${isInBase ? `${location.file}:${location.line} in the base` : formatLocation(location)}`;
 }
 
 function createDiagram(stepLocations, segment, heading) {
@@ -125,7 +128,10 @@ function createDiagram(stepLocations, segment, heading) {
   new ResizeObserver(() => {
     const isCompact = diagram.clientWidth < participants.length * MIN_PARTICIPANT_PIXELS;
     // A change of the height within this callback would be reported as a loop.
-    requestAnimationFrame(() => diagram.classList.toggle("compact", isCompact));
+    requestAnimationFrame(() => {
+      diagram.classList.toggle("compact", isCompact);
+      diagram.style.setProperty("--controls-height", `${controls.offsetHeight}px`);
+    });
   }).observe(diagram);
   diagram.addEventListener("keydown", (event) => {
     const offset = { ArrowLeft: -1, ArrowRight: 1, Home: -Infinity, End: Infinity }[event.key];

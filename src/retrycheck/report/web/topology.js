@@ -7,14 +7,15 @@ function compareNodes(a, b) {
   return NODE_LABELS.indexOf(a.label) - NODE_LABELS.indexOf(b.label) || (a.key > b.key) - (a.key < b.key);
 }
 
-// Returns, for each obligation of the report, its most severe row.
+// Returns, for each obligation of the report and each failed rollout, its most severe row.
 function mapWorstItems() {
-  const worst = new Map(report.obligations.map(({ id }) => [id, null]));
+  const failedRollouts = (wording.rollout?.obligations ?? []).filter(({ verdict }) => verdict !== "proven");
+  const worst = new Map([...report.obligations, ...failedRollouts].map(({ id }) => [id, null]));
   for (const item of items.filter(({ id, obligation }) => obligation && worst.has(id))) {
     const known = worst.get(item.id);
     if (!known || NODE_LABELS.indexOf(item.label) < NODE_LABELS.indexOf(known.label)) worst.set(item.id, item);
   }
-  return worst;
+  return [...worst].filter(([, item]) => item);
 }
 
 function formatVerdictCounts(obligations) {

@@ -4,8 +4,8 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
 from typing import NamedTuple
 
-from retrycheck.analysis.footprints import Channel
 from retrycheck.model.declarations import Model, Operation, Service
+from retrycheck.model.expressions import iter_nodes
 from retrycheck.model.steps import (
     Insert,
     Read,
@@ -15,7 +15,7 @@ from retrycheck.model.steps import (
     iter_steps,
 )
 from retrycheck.rollout.extensions import iter_observed_targets
-from retrycheck.rollout.operations import find_operation, get_work_target
+from retrycheck.rollout.operations import find_operation, get_used_binding, get_work_target
 from retrycheck.rollout.releases import Releases
 from retrycheck.rollout.routes import Leaf, get_code
 from retrycheck.rollout.work.diagrams import NEVER, Condition, DiagramLimitError, Diagrams
@@ -119,6 +119,10 @@ class _WorkComparer:
         for old in self._old_steps:
             if old not in self._partners and old in self._old.work:
                 yield from self._iter_unpaired_losses(old)
+            elif old not in self._partners and self._is_read_record(old):
+                reason = f"{_describe_step(old)} is deleted, although its table is still read"
+                targets = self._subject, *(get_step_target(p.step) for p in self._old_steps)
+                yield WorkLoss(self._subject, reason, None, targets)
         if self._new is None:
             return
         for new in dict.fromkeys(self._partners.values()):
@@ -127,6 +131,13 @@ class _WorkComparer:
         yield from self._iter_lost_columns()
         if self._old.work:
             yield from self._iter_lost_failures(self._new)
+
+    def _is_read_record(self, old: StepProfile) -> bool:
+        """Tell whether `old` is a write of rows that the edit reads, and has not moved."""
+        if not (self._new and self._service and isinstance(old.step, Write)):
+            return False
+        is_read = old.step.table in iter_observed_targets(self._service)
+        return is_read and self._find_moved_step(old) is None
 
     def _pair_steps(self) -> None:
         for is_same_target in (_has_same_target, self._is_replaced_target):
@@ -196,7 +207,7 @@ class _WorkComparer:
                     f"depends on {guard.describe_test()}"
                 )
                 yield WorkLoss(self._subject, reason, None, (target, guard.owner), target)
-        elif not self._is_done_elsewhere(old):
+        else:
             is_kept = self._new and any(_has_same_target(old, new) for new in self._new.work)
             reason = f"{_describe_step(old)} is deleted"
             yield WorkLoss(self._subject, reason, None, (target,) if is_kept else (), target)
@@ -212,7 +223,9 @@ class _WorkComparer:
         for before, after in self._releases.changed_operations.values():
             if after and after.name != self._subject and count_steps(after) > count_steps(before):
                 release = _Release(after, self._releases.new, self._diagrams)
-                steps = [p for p in release.work if _has_same_target(old, p) and p.condition]
+                steps = [
+                    p for p in release.profile.steps if _has_same_target(old, p) and p.condition
+                ]
                 if steps:
                     return release, max(steps, key=lambda profile: _is_same_work(old, profile))
         return None
@@ -227,30 +240,6 @@ class _WorkComparer:
                 for item in routes.list_step_receivers(profile.step, release.operation)
             )
         ]
-
-    def _is_done_elsewhere(self, old: StepProfile) -> bool:
-        """Tell whether another route does the work of `old` for its inputs, with the same keys."""
-        leaves = self._collect_old_leaves(old)
-        if not (leaves and all(leaf.digest for leaf in leaves)):
-            return False
-        routes = [(self._new, p) for p in self._new.work] if self._new else []
-        routes = [(release, p) for release, p in routes if not _has_same_target(old, p)]
-        topic = self._old.operation.topic
-        for peer in self._releases.new_routes.list_receivers(Channel(topic, True)) if topic else ():
-            if peer.name != self._subject and self._can_reach(peer, leaves):
-                release = _Release(peer, self._releases.new, self._diagrams)
-                routes += ((release, profile) for profile in release.work)
-        return any(
-            self._diagrams.implies(old.condition, profile.condition)
-            and leaves <= self._collect_leaves(profile, release)
-            for release, profile in routes
-        )
-
-    def _can_reach(self, operation: Operation, leaves: set[Leaf]) -> bool:
-        collect_leaves = self._releases.new_routes.collect_leaves
-        steps = iter_steps(operation.steps)
-        work = (step for step in steps if get_work_target(step, operation, self._releases.new))
-        return any(leaves <= collect_leaves(step, operation) for step in work)
 
     def _iter_lost_protections(
         self, release: _Release, olds: list[StepProfile], new: StepProfile
@@ -277,6 +266,9 @@ class _WorkComparer:
         for old in olds:
             for exclusion in self._list_lost_exclusions(release, old, new):
                 yield create_loss(f"is no longer under {_describe_exclusion(exclusion)}")
+            is_update = isinstance(new.step, Update) and _has_same_target(old, new)
+            if is_update and old.follows_insert and not new.follows_insert:
+                yield create_loss("no longer follows the insert of its row")
             for other in self._list_separated_steps(old, new):
                 text = f"no longer commits together with {_describe_step(other)}"
                 yield create_loss(text, get_step_target(other.step))
@@ -319,10 +311,12 @@ class _WorkComparer:
         steps = [profile.step for profile in release.profile.steps]
         read_tables = {step.table for step in steps if isinstance(step, Read)}
         written_tables = {step.table for step in steps if isinstance(step, Write)}
+        locked_tables = {item.name for item in new.exclusions if item.kind == "for_update"}
         lost = [
             item
             for item in sorted(old.exclusions - new.exclusions)
             if not (item.kind == "for_update" and item.name in written_tables - read_tables)
+            and not (item.kind == "where" and item.name in locked_tables)
         ]
         old_rank = max(map(_rank_isolation, old.exclusions), default=0)
         gained = [
@@ -415,7 +409,16 @@ def _collect_written_columns(operation: Operation | None) -> set[Source]:
 
 
 def _collect_assigned_columns(service: Service) -> set[Source]:
-    return set[Source]().union(*map(_collect_written_columns, service.operations.values()))
+    """Return the columns that steps set, or in which an insert stores the result of a step."""
+    steps = (step for item in service.operations.values() for step in iter_steps(item.steps))
+    results = {
+        Source(insert.table, name)
+        for insert in steps
+        if isinstance(insert, Insert)
+        for name, value in insert.values.items()
+        if any(map(get_used_binding, iter_nodes([value])))
+    }
+    return results.union(*map(_collect_written_columns, service.operations.values()))
 
 
 def _rank_isolation(exclusion: Exclusion) -> int:
@@ -425,6 +428,8 @@ def _rank_isolation(exclusion: Exclusion) -> int:
 def _describe_exclusion(exclusion: Exclusion) -> str:
     if exclusion.kind == "for_update":
         return f"the row lock of {exclusion.name}"
+    if exclusion.kind == "where":
+        return "its own `where`"
     return f"`{exclusion.kind}: {exclusion.name}`"
 
 

@@ -11,7 +11,7 @@ _V = TypeVar("_V", bound=Hashable)
 Condition = int
 NEVER, ALWAYS = 0, 1
 
-# About a second of work, and half of Python's recursion limit.
+# About a second of work. Each variable takes two frames of recursion.
 _MAX_RESULT_COUNT = 400_000
 _MAX_VARIABLE_COUNT = 300
 

@@ -59,10 +59,14 @@ TIMEOUT = "timeout"
 
 
 class Exclusion(NamedTuple):
-    """`kind` is `lock`, `for_update` or `isolation`, and `name` the lock, table or level."""
+    """`kind` is `lock`, `for_update`, `where` or `isolation`, and `name` the lock, table or level.
+
+    A `where` tests its row in the statement that writes it, which no earlier read replaces.
+    """
 
     kind: str
     name: str
+    key: bytes = b""
 
 
 @dataclass(eq=False)
@@ -70,7 +74,8 @@ class StepProfile:
     """`step` takes effect under `condition`, which includes the commit of its transaction.
 
     `key` and `values` describe its expressions; the key of a send is the identity that it sends.
-    `transaction_index` is set if it commits with a transaction.
+    `transaction_index` is set if it commits with a transaction. It `follows_insert` if an earlier
+    step inserts its row.
     """
 
     step: Read | Write | Publish | Call
@@ -80,6 +85,7 @@ class StepProfile:
     condition: Condition
     exclusions: frozenset[Exclusion]
     transaction_index: int | None
+    follows_insert: bool
 
 
 @dataclass
@@ -114,6 +120,7 @@ class OperationProfile:
         self._transaction: _OpenTransaction | None = None
         self._locks: list[Exclusion] = []
         self._handler_depth = 0
+        self._inserted_rows: set[tuple[str, bytes]] = set()
         self._members = defaultdict[str, set[str]](set)
         for operand in iter_operands(operation.steps):
             if isinstance(operand, BindingMember):
@@ -293,7 +300,8 @@ class OperationProfile:
         exists = evaluator.select_values(self._define_row(step.table, step.key), True)
         if isinstance(step, Read):
             if step.for_update and self._transaction:
-                self._transaction.exclusions.add(Exclusion("for_update", step.table))
+                key = self._describe_expressions(step.key)
+                self._transaction.exclusions.add(Exclusion("for_update", step.table, key))
             self._add_step(step, path)
             self._bind_row(step, exists, path)
             return path
@@ -351,15 +359,22 @@ class OperationProfile:
             for name, value in (getattr(step, member, None) or {}).items()
         )
         is_transactional = isinstance(step, Write) or bool(getattr(step, "outbox", None))
+        exclusions = {*self._locks, *(transaction.exclusions if transaction else ())}
+        tested = iter_nodes(filter(None, [getattr(step, "where", None)]))
+        if any(isinstance(node, RowColumn) for node in tested):
+            exclusions.add(Exclusion("where", get_step_target(step)))
+        row = get_step_target(step), self._describe_expressions(key := self._list_key_parts(step))
         profile = StepProfile(
             step,
-            self._describe_expressions(key := self._list_key_parts(step)),
+            row[1],
             bool(key) and not self._is_generated(key),
             compute_digest((type(step).__name__, values)),
             condition,
-            frozenset((*self._locks, *(transaction.exclusions if transaction else ()))),
+            frozenset(exclusions),
             transaction.index if transaction and is_transactional else None,
+            row in self._inserted_rows,
         )
+        self._inserted_rows.update([row] * isinstance(step, Insert))
         self.steps.append(profile)
 
 

@@ -128,6 +128,18 @@ PARAMETERS = {
         "description": "The identifier of a run to compare with.",
         "schema": {"type": "string"},
     },
+    "allow_weakened": {
+        "name": "allow_weakened",
+        "in": "query",
+        "description": "Show the comparison as `--allow-weakened` does.",
+        "schema": {"type": "boolean"},
+    },
+    "pending_of": {
+        "name": "pending_of",
+        "in": "query",
+        "description": "A project, whose pending components get a notice.",
+        "schema": {"type": "string"},
+    },
     "idempotency_key": {
         "name": "Idempotency-Key",
         "in": "header",
@@ -309,7 +321,7 @@ ROUTES = (
             404: _UNKNOWN_RUN,
             422: Reply("The two reports cannot be compared."),
         },
-        parameters=("run_id", "base"),
+        parameters=("run_id", "base", "allow_weakened", "pending_of"),
     ),
     Route(
         "POST",

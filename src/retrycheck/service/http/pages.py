@@ -16,6 +16,7 @@ from retrycheck.report.web.statuses import (
 from retrycheck.schema.policy import RunPolicy
 from retrycheck.service.errors import RequestError
 from retrycheck.service.http.downloads import accepts_encoding
+from retrycheck.service.http.parameters import get_number
 from retrycheck.service.http.project_page import render_project_page
 from retrycheck.service.pending_names import PendingNameCache
 from retrycheck.service.renderer.messages import RenderPage
@@ -38,6 +39,7 @@ class PageRenderer:
         runs: list[StoredRun],
         notices: tuple[str, ...],
         policy: RunPolicy | None,
+        lacks_base_model: bool,
     ) -> web.Response:
         """`runs` holds a finished run, and optionally its finished base."""
         is_compressed = accepts_encoding(request, "gzip")
@@ -50,7 +52,17 @@ class PageRenderer:
         pages, *bases = [await self._reports.read_pages(run.report_page_digests) for run in runs]
         base_pages = bases[0] if bases else []
         digests, base_digests = ([page.digest for page in report] for report in (pages, base_pages))
-        call = RenderPage(digests, base_digests, notices, pending, is_compressed, policy)
+        allow_weakened = bool(get_number(request, "allow_weakened", bool, False))
+        call = RenderPage(
+            digests,
+            base_digests,
+            notices,
+            pending,
+            is_compressed,
+            policy,
+            allow_weakened,
+            lacks_base_model,
+        )
         rendering = await self._renderers.render_page(call, [*pages, *base_pages])
         if rendering.error is not None:
             raise RequestError(HTTPStatus.UNPROCESSABLE_ENTITY, "invalid_base", rendering.error)

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 from html import escape
 from urllib.parse import quote, urlencode
 
@@ -28,19 +29,24 @@ def render_project_page(
 ) -> bytes:
     """`summary` is an error while the verdicts are unavailable."""
     count = format_count(len(project.components), "component")
-    head = project.run and f"The head is checked by {_format_run_link(project.run)}."
+    run_id = project.run if isinstance(summary, RequestError) else summary.run
+    head = run_id and f"The head is checked by {_format_run_link(run_id)}."
     parts = [f"<p>Version {project.version:,}, with {count}. {head or 'The head has no file.'}"]
     parts.append(f" It has {'a' if project.policy else 'no'} policy.</p>")
     headings = ("Component", "State", "Published by", "Published")
     if pending := [component for component in project.components if component.error]:
-        parts.append(_format_table("Pending components", headings, map(_format_component, pending)))
+        head_names = () if isinstance(summary, RequestError) else summary.head.by_component
+        pending_rows = (_format_component(item, item.name in head_names) for item in pending)
+        parts.append(_format_table("Pending components", headings, pending_rows))
     if isinstance(summary, RequestError):
         parts.append(f'<p class="notice">No verdicts yet: {escape(summary.reply.message)}.</p>')
         parts += [f"<script>{RELOAD_SCRIPT}</script>"] if summary.reply.retry_after_seconds else []
     elif summary.run is not None:
         parts += _iter_summary_sections(summary, summary.run)
     headings_of_runs = ("Run", "State", "Gate", "Change", "Submitter", "Submitted", "Labels")
-    parts.append(_format_table("Recent runs", headings_of_runs, map(_format_run, runs)))
+    held_ids = {component.review_run for component in pending}
+    run_rows = (_format_run(run, run.id in held_ids) for run in runs)
+    parts.append(_format_table("Recent runs", headings_of_runs, run_rows))
     entered = (component for component in project.components if not component.error)
     parts.append(
         _format_table(
@@ -62,8 +68,9 @@ def _iter_summary_sections(summary: ProjectSummary, run_id: str) -> Iterator[str
         )
     )
     badges = (f'<span class="badge {v}">{cells[v]} {v}</span>' for v in (*_OPEN_VERDICTS, "proven"))
-    link = _format_report_link(run_id, "Map of the services", view="Map")
-    yield f'<p class="totals">{" ".join(badges)} {link}</p>'
+    format_link = partial(_format_report_link, summary.name, run_id)
+    link = format_link("Map of the services", view="Map")
+    yield f'<h3>Verdicts of the head</h3><p class="totals">{" ".join(badges)} {link}</p>'
     if trend:
         yield f'<p class="muted">Changes are since {_format_time(trend[0].published_at)}.</p>'
     for by in ("owner", "component"):
@@ -74,7 +81,7 @@ def _iter_summary_sections(summary: ProjectSummary, run_id: str) -> Iterator[str
         ("Check", "Verdict", "Blocks", "Owner"),
         (
             (
-                _format_report_link(run_id, cause.goal, id=cause.goal),
+                format_link(cause.goal, id=cause.goal),
                 _format_badge(cause.verdict, cause.verdict),
                 format_count(cause.blocked_count, "obligation"),
                 escape(cause.owner or cause.component),
@@ -87,7 +94,9 @@ def _iter_summary_sections(summary: ProjectSummary, run_id: str) -> Iterator[str
         ("Obligation", "Target", "Expires", "Owner", "Reason"),
         (
             (
-                _format_report_link(run_id, item.id, id=item.id),
+                format_link(item.id, id=item.id)
+                if item.is_expired
+                else format_link(item.id, filter=item.id, label="accepted"),
                 escape(item.target),
                 _format_badge("disproven", f"expired after {item.expires}")
                 if item.is_expired
@@ -124,7 +133,9 @@ def _draw_trend(trend: Sequence[TrendPoint]) -> str:
     )
 
 
-def _format_component(component: ComponentStatus) -> tuple[str, ...]:
+def _format_component(
+    component: ComponentStatus, has_earlier_files: bool = False
+) -> tuple[str, ...]:
     state = _format_badge("proven", "in the head")
     if component.error:
         reason = "It would make the head invalid:"
@@ -134,13 +145,15 @@ def _format_component(component: ComponentStatus) -> tuple[str, ...]:
             f"<details><summary>{_format_badge('unknown', 'pending')}</summary>"
             f"{reason}<pre>{escape(component.error)}</pre></details>"
         )
+        state += " The head keeps its earlier files." * has_earlier_files
     publisher, published_at = escape(component.publisher), _format_time(component.published_at)
     return escape(component.name), state, publisher, published_at
 
 
-def _format_run(run: RunStatus) -> tuple[str, ...]:
+def _format_run(run: RunStatus, is_held: bool) -> tuple[str, ...]:
     state = "cancelled" if run.is_cancelled else run.state
     kind = "publication of" if run.is_publication else "submission of"
+    kind = "held publication of" if is_held else kind
     labels = (f"<code>{escape(f'{k}={v}')}</code>" for k, v in run.labels.items())
     return (
         _format_run_link(run.id),
@@ -157,9 +170,10 @@ def _format_badge(tone: str, text: str) -> str:
     return f'<span class="badge {escape(tone)}">{escape(text)}</span>'
 
 
-def _format_report_link(run_id: str, text: str, **fragment: str) -> str:
+def _format_report_link(project: str, run_id: str, text: str, **fragment: str) -> str:
     """An empty `base` shows the whole report."""
-    address = f"../../runs/{quote(run_id, safe='')}/page?base=#{urlencode(fragment)}"
+    query = urlencode({"base": "", "pending_of": project})
+    address = f"../../runs/{quote(run_id, safe='')}/page?{query}#{urlencode(fragment)}"
     return f'<a href="{escape(address)}">{escape(text)}</a>'
 
 

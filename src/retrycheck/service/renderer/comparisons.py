@@ -32,7 +32,11 @@ def render_call(
 
 def _render_page(call: RenderPage, pages: Sequence[Page], base_pages: Sequence[Page]) -> bytes:
     settings = ViewSettings(
-        notices=call.notices, pending_components=call.pending_components, policy=call.policy
+        notices=call.notices,
+        pending_components=call.pending_components,
+        policy=call.policy,
+        allow_weakened=call.allow_weakened,
+        lacks_base_model=call.lacks_base_model,
     )
     view = create_lazy_view(*open_stored_reports(pages, base_pages), settings)
     content = b"".join(render_output(view, "html", Terminal(), is_verbose=False).blocks)

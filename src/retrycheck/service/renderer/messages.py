@@ -27,6 +27,8 @@ class RenderPage(msgspec.Struct, tag=True):
     pending_components: dict[str, PendingNames | None]
     is_compressed: bool
     policy: RunPolicy | None = None
+    allow_weakened: bool = False
+    lacks_base_model: bool = False
 
 
 class JudgeRun(msgspec.Struct, tag=True):

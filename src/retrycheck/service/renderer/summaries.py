@@ -79,7 +79,9 @@ def summarize_report(report: LazyReport) -> HeadSummary:
         report.header.date,
         is_whole=not (options.select or options.bounds),
         is_complete=TRANSIENT_CAUSES.isdisjoint(
-            o.cause for o in report.unproven_obligations.values()
+            cause
+            for o in report.unproven_obligations.values()
+            for cause in (o.cause, o.check_cause)
         ),
     )
 
