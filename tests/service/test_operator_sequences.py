@@ -19,7 +19,7 @@ from tests.service.test_lost_commits import empty_store
 from tests.support.acknowledged_writes import create_model
 from tests.support.api import Api
 from tests.support.cluster import wait_until
-from tests.support.operators import Site, read_probe, wait_for_complete_log
+from tests.support.operators import Site, wait_for_complete_log, wait_for_decision
 from tests.support.stores import Store
 
 FIRST_SEED = int(os.environ.get("RETRYCHECK_SEED", "0"))
@@ -54,7 +54,7 @@ class Sequence:
         print(f"step {step.__name__}, with the servers {sorted(self._running)}", flush=True)
         step(self)
         for name in sorted(self._running):
-            self._wait_for_decision(name)
+            wait_for_decision(self._site.servers[name])
             self._check_replies(name)
         self.write_rows()
 
@@ -124,7 +124,7 @@ class Sequence:
             self.write_rows()
             self._end_servers([name])
             self._start_servers([name])
-            self._wait_for_decision(name)
+            wait_for_decision(self._site.servers[name])
 
     def reset_store(self):
         self.verify_recovery()
@@ -172,19 +172,10 @@ class Sequence:
 
     def _end_servers(self, names):
         for name in sorted(names):
-            self._wait_for_decision(name)
+            wait_for_decision(self._site.servers[name])
         for name in sorted(names):
             self._random.choice([self._site.kill_servers, self._site.stop_servers])(name)
             self._running.remove(name)
-
-    def _wait_for_decision(self, name):
-        """Wait until the server has started, or names a loss."""
-
-        def has_decided():
-            status, reply = read_probe(self._site.servers[name], "healthz") or (None, {})
-            return status == 200 or reply.get("code") == "data_lost"
-
-        wait_until(has_decided)
 
     def _connect(self, name, token):
         server = self._site.servers[name]

@@ -16,6 +16,7 @@ from tests.support.acknowledged_writes import call_until_available
 from tests.support.api import Api
 from tests.support.cluster import get_metric, kill_process_tree, wait_until
 from tests.support.nodes import Deployment
+from tests.support.operators import Site, wait_for_decision
 from tests.support.postgres import PostgresServer
 from tests.support.replicated_store import ReplicatedStore, run_query, signal_process_tree
 from tests.support.stores import Store
@@ -205,6 +206,44 @@ def test_server_that_was_down_serves_no_head_of_an_old_store(
     if replacement != "none":
         (tmp_path / ("old" if replacement == "rename" else "link")).rename(path)
     rollback.verify_wait_for_second_server()
+
+
+class StaleHeadError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=StaleHeadError, reason="only the hidden log can tell")
+def test_file_that_is_overwritten_in_place_is_not_served_beside_a_hidden_log(
+    sqlite_deployment, tmp_path
+):
+    rollback = create_sqlite_rollback(sqlite_deployment, tmp_path, is_on_one_machine=False)
+    # The checkpoint of the first server is not ahead of the copy.
+    for suffix in ("-wal", "-shm"):
+        get_file(sqlite_deployment, suffix).unlink(missing_ok=True)
+    get_file(sqlite_deployment).write_bytes((tmp_path / "old").read_bytes())
+    rollback.start_server("a", predecessor=rollback.first, should_wait=False)
+    if wait_for_decision(rollback.first) and rollback.get_version() != 2:
+        raise StaleHeadError
+
+
+@pytest.mark.xfail(strict=True, raises=StaleHeadError, reason="no other disk lists that server")
+def test_backup_is_not_served_without_a_server_that_first_started_after_it(tmp_path):
+    with Site(f"sqlite:{tmp_path / 'store'}", tmp_path) as site:
+        token = site.create_token("orders", "--scope=publish:*/*")
+        assert (
+            publish_commit(Project(Api(site.start_named_server("a").url, token), "shop"), "a")
+            is None
+        )
+        path = site.write_backup()
+        site.stop_servers("a")
+        assert (
+            publish_commit(Project(Api(site.start_named_server("b").url, token), "shop"), "b")
+            is None
+        )
+        site.kill_servers("b")
+        site.replace_store(path)
+        if wait_for_decision(site.start_named_server("a", should_wait=False)):
+            raise StaleHeadError
 
 
 def test_accepted_loss_ends_the_wait_on_a_replaced_store(sqlite_deployment, tmp_path):

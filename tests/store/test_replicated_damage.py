@@ -13,6 +13,7 @@ import pytest
 from retrycheck.service.replicated.database import TableRepairer
 from retrycheck.service.replicated.directory import NodeDirectory
 from retrycheck.service.storage import blobs, projects, tokens
+from retrycheck.service.storage.acknowledgements.directory import get_default_path
 from retrycheck.service.storage.backup import write_backup
 from retrycheck.service.storage.migrations import MIGRATIONS, migrate_schema
 from retrycheck.service.storage.transactions import Mode, StoreError, StoreUnavailableError
@@ -535,8 +536,20 @@ def deployment(nodes, tmp_path):
         yield deployment
 
 
-@pytest.mark.parametrize("condition", [ORIGINALS, "relkind = 'r'"], ids=["table", "both copies"])
-def test_lost_write_on_the_running_leader_undoes_no_deletion(nodes, store, deployment, condition):
+def move_log_to_backup(deployment, path):
+    segments = list(get_default_path(deployment.store_url).glob("*.segment"))
+    assert deployment.run_admin("backup", path).returncode == 0
+    wait_until(lambda: not any(segment.exists() for segment in segments))
+
+
+@pytest.mark.parametrize(
+    ("condition", "is_backed_up"),
+    [(ORIGINALS, False), ("relkind = 'r'", False), ("relkind = 'r'", True)],
+    ids=["table", "both copies", "both copies, after a backup"],
+)
+def test_lost_write_on_the_running_leader_undoes_no_deletion(
+    nodes, store, deployment, tmp_path, condition, is_backed_up
+):
     writes = AcknowledgedWrites(deployment, server := deployment.start_server())
     wait_for_copies(store)
     leader = nodes.wait_until_caught_up()
@@ -548,6 +561,8 @@ def test_lost_write_on_the_running_leader_undoes_no_deletion(nodes, store, deplo
         ]
         contents = {path: path.read_bytes() for path in paths}
         writes.write_later_rows(server)
+        if is_backed_up:
+            move_log_to_backup(deployment, tmp_path / "backup")
         with pause_server(server):
             evict_buffers(connection)
             for path, content in contents.items():
@@ -662,3 +677,24 @@ def test_zeros_in_both_copies_that_reach_every_node_are_restored(
     wait_until(server.has_started)
     writes.verify_writes(server)
     wait_until(lambda: all(query_until_readable(nodes, i, count_tokens) for i in INDEXES), 240)
+
+
+def test_zeros_in_rows_that_only_a_backup_has_are_restored(nodes, store, deployment, tmp_path):
+    """With a catalog locked, the zeros in both copies reach every node."""
+    writes = AcknowledgedWrites(deployment, server := deployment.start_server())
+    wait_for_copies(store)
+    move_log_to_backup(deployment, tmp_path / "backup")
+    kill_process_tree(server.process.pid)
+    leader = nodes.wait_until_caught_up()
+    count_pages = "SELECT count(ctid) FROM report_pages WHERE length(digest) > 1"
+    statement = (
+        "LOCK pg_largeobject, report_pages, row_copies.report_pages; "
+        "INSERT INTO report_pages VALUES ('a', '')"
+    )
+    with delay_verification(nodes, leader):
+        damage_files(nodes, leader, "relname = 'report_pages'", zero_file)
+        with contextlib.suppress(psycopg.Error):
+            query_node(nodes, leader, statement)
+        assert not query_node(nodes, wait_for_standby(nodes, leader), count_pages)
+    writes.verify_writes(deployment.start_server(predecessor=server))
+    wait_until(lambda: all(query_until_readable(nodes, i, count_pages) for i in INDEXES), 240)

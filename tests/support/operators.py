@@ -93,3 +93,13 @@ def read_probe(server, route):
 
 def wait_for_complete_log(server):
     wait_until(lambda: get_metric(server.url, "retrycheck_log_complete"))
+
+
+def wait_for_decision(server):
+    """Return True once the server has started, or False once it names a loss."""
+
+    def read_decision():
+        status, reply = read_probe(server, "healthz") or (None, {})
+        return (status == 200 or reply.get("code") == "data_lost") and status
+
+    return wait_until(read_decision) == 200
