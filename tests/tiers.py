@@ -62,6 +62,7 @@ _LONG_TEST_GLOBS = (
     "promises/test_seeded_bugs.py*",
     "promises/test_solver_faults.py*",
     "promises/test_under_faults.py*",
+    "service/test_operator_sequences.py*",
 )
 _PROCESS_FIXTURES = {"cluster", "browser"}
 

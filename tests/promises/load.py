@@ -104,6 +104,7 @@ class Load:
                     self._start_stream(settings.series_rate, self._submit_series)
                     self._start_stream(settings.company_rate, self._submit_company_edit)
                     if settings.project_rate:
+                        self._tasks.create_task(self._send_each_project_request())
                         self._start_stream(settings.project_rate, self._change_project)
                     if settings.solver_rate:
                         self._start_stream(settings.solver_rate, self._submit_solver_check)
@@ -162,6 +163,11 @@ class Load:
             await self.complete_run(self.workload.create_large_search())
             await asyncio.sleep(self._settings.search_gap_seconds)
 
+    async def _send_each_project_request(self):
+        """The random bursts of a short load can lack a kind, most often on a busy machine."""
+        for component, is_publication in zip(COMPONENTS, (True, True, False), strict=False):
+            await self._change_component(component, is_publication, can_be_invalid=False)
+
     async def _change_project(self):
         """Start publications and submissions that race, sometimes for the same component."""
         if not self._has_project:  # Otherwise a short load on a slow service has no submission.
@@ -170,10 +176,10 @@ class Load:
             is_publication = not self._has_project or self._random.random() < 0.6
             self._tasks.create_task(self._change_component(component, is_publication))
 
-    async def _change_component(self, component, is_publication):
+    async def _change_component(self, component, is_publication, can_be_invalid=True):
         client, key = self.client, uuid.uuid4().hex
         submitter = self._random.randrange(len(self._settings.tokens))
-        digest = self.workload.create_component(component, can_be_invalid=is_publication)
+        digest = self.workload.create_component(component, can_be_invalid and is_publication)
         send = client.publish_component if is_publication else client.propose_component
         # A late retry must not undo the publications that followed the first attempt.
         for delay_seconds in (0, *self._random.choice([(), (), (0,), (2,)])):

@@ -8,6 +8,7 @@ import msgspec
 
 from retrycheck.checker.local import run_check
 from retrycheck.checker.version import get_checker_version
+from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
 from retrycheck.model.loader import ModelLoader
 from retrycheck.premises.slicing import iter_obligation_ids
 from retrycheck.relations.index import ModelIndex
@@ -182,7 +183,7 @@ class _ReportChecker:
             yield Promise.REPORT_HAS_EVERY_OBLIGATION, f"{report.summary}, differs in {difference}"
             return
         if self.submission.reference is None:
-            yield from self._check_declarations(report)
+            yield from self._check_declarations(run, report)
             yield from self._check_gate(content)
         if self._base_content is not None:
             yield from self._check_regressions(content)
@@ -190,15 +191,22 @@ class _ReportChecker:
             for promise, message in self._check_obligation(run, report, obligation):
                 yield promise, f"{id_} {message}"
 
-    def _check_declarations(self, report):
+    def _check_declarations(self, run, report):
         """A planner reuses parts of earlier reports, and none of them may be stale."""
         for obligation in report.obligations:
             declaration = _describe_declaration(obligation)
             if declaration != self._reference.obligations[obligation.id].declaration:
                 yield Promise.REPORT_MATCHES_ITS_MODEL, f"{obligation.id} has {declaration}"
         # A run that kept failing, or that ended before it was planned, has no summaries or proofs.
+        # Overload alone excuses no run that has the default deadline.
+        may_be_unplanned = (
+            self.submission.deadline_seconds < DEFAULT_DEADLINE_SECONDS
+            or run.has_cancellation_request()
+            or all(obligation.cause == "fault" for obligation in report.obligations)
+        )
         is_unplanned = (
-            not report.services
+            may_be_unplanned
+            and not report.services
             and _is_interrupted(report)
             and all(
                 o.verdict == "disproven" or o.cause in TRANSIENT_CAUSES for o in report.obligations

@@ -16,8 +16,8 @@ from tests.support.reports import create_charge_document, edit_document
 PAGE = (REPOSITORY_ROOT / "docs" / "ci.md").read_text()
 BLOCKS = [yaml.safe_load(text) for text in re.findall(r"```yaml\n(.*?)```", PAGE, re.DOTALL)]
 GITHUB, (GITHUB_PROJECT_STEP,), GITHUB_PUBLICATION, GITLAB, GITLAB_PROJECT = BLOCKS
-*_, GITHUB_STEP, COMMENT_STEP = GITHUB["jobs"]["retrycheck"]["steps"]
-GITHUB_PROJECT = edit_document(GITHUB, {"jobs/retrycheck/steps/3": GITHUB_PROJECT_STEP})
+*_, LABEL_STEP, GITHUB_STEP, COMMENT_STEP = GITHUB["jobs"]["retrycheck"]["steps"]
+GITHUB_PROJECT = edit_document(GITHUB, {"jobs/retrycheck/steps/4": GITHUB_PROJECT_STEP})
 (LOCAL_SCRIPT,) = re.findall(r"```sh\n(.*?)```", PAGE, re.DOTALL)
 
 # For each system: the steps that check and that publish, and the file that it shows.
@@ -53,6 +53,8 @@ route = arguments.method, arguments.path.removeprefix("repos/team/billing/issues
 body = arguments.field and pathlib.Path(arguments.field.removeprefix("body=@")).read_text()
 if route == (None, "7/comments"):
     print(*(json.dumps([comment]) for comment in comments), "[]")
+elif route == (None, "7/labels"):
+    print(json.dumps(comments))
 elif route == ("POST", "7/comments"):
     comments.append({"id": len(comments), "user": {"type": "Bot"}, "body": body})
 else:
@@ -320,6 +322,16 @@ def test_merge_queue_compares_all_its_commits_with_the_target(repository):
     repository.commit_model(create_model("disproven"))
     repository.run_script("git commit --allow-empty --no-gpg-sign --message=Last")
     repository.check_job(REPOSITORY_JOBS["github"], 1, "idempotency", TARGET="HEAD~2", **APPROVAL)
+
+
+@pytest.mark.parametrize("label", ["allow-weakened", "bug"])
+def test_merge_queue_allows_weakenings_only_for_a_labelled_pull_request(repository, label):
+    repository.comments_path.write_text(json.dumps([{"name": label}]))
+    reference, path = "refs/heads/gh-readonly-queue/main/pr-7-abc", repository.path / "variables"
+    result = repository.run_script(LABEL_STEP["run"], GITHUB_REF=reference, GITHUB_ENV=str(path))
+    expected = "" if label == "bug" else "ALLOW_WEAKENED=yes\n"
+    assert (result.returncode, path.read_text()) == (0, expected)
+    assert "merge_group" not in GITHUB["jobs"]["retrycheck"]["env"]["ALLOW_WEAKENED"]
 
 
 def test_each_job_checks_out_submodules():

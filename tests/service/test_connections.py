@@ -5,6 +5,7 @@ import contextlib
 import http.client
 import json
 import os
+import resource
 import select
 import signal
 import socket
@@ -135,6 +136,24 @@ def test_oldest_pending_sockets_are_closed_when_more_arrive_than_the_server_can_
     assert endpoint.call(endpoint.create_connection(), "GET", "/healthz")[0].status == 200
     closed = select.select(sockets, [], [], 0)[0]
     assert len(closed) >= 2 * LIMIT and sockets[-1] not in closed
+
+
+@pytest.mark.parametrize("endpoint", ["plain"], indirect=True)
+def test_burst_below_the_limit_waits_for_a_busy_server(endpoint):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    endpoint.start_server(
+        "from retrycheck.service.http import listener\n"
+        "start = listener.Listener._close_idle_connections\n"
+        "def stop_starts(self):\n"
+        "    listener._MAX_STARTS_PER_ITERATION *= len(self._pending) < 2\n"
+        "    start(self)\n"
+        "listener.Listener._close_idle_connections = stop_starts\n"
+    )
+    endpoint.process.send_signal(signal.SIGSTOP)
+    sockets = [endpoint.open_silent_socket() for _ in range(1000)]
+    endpoint.process.send_signal(signal.SIGCONT)
+    sockets += (endpoint.open_silent_socket() for _ in range(3000))
+    wait_until(lambda: endpoint.count_connections() >= len(sockets), 30)
 
 
 @pytest.mark.parametrize("endpoint", ["plain"], indirect=True)

@@ -25,6 +25,14 @@ def test_new_copy_repeats_or_omits_a_member_but_adds_none(plain, extended):
     assert not is_refused([], [plain], [extended])
     assert not is_refused([], [extended], [extended])
     assert not is_refused([extended], [extended], [plain])
+    assert not is_refused([plain], [extended], [extended])
+
+
+@pytest.mark.parametrize(("plain", "extended"), ADDITIONS.values(), ids=ADDITIONS)
+def test_two_new_copies_do_not_vouch_for_each_other(plain, extended):
+    head = parse_parts("owner", [plain])
+    parts = [*head, *parse_parts("own", [extended]), *parse_parts("other", [extended])]
+    assert list_foreign_edits("own/", parts, [], None, head)
 
 
 @pytest.mark.parametrize("name", ADDITIONS)

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -200,6 +201,22 @@ def test_store_gets_a_leader_if_the_candidate_dies_after_it_has_closed_the_timel
         leader = store.wait_until_caught_up()
         store.kill(depose_leader(store, leader))
         store.resume(leader)
+        store.wait_for_statuses(lambda nodes: leader in nodes and not nodes[leader].is_primary)
+        store.wait_for_statuses(lambda nodes: any(s.is_primary for s in nodes.values()), 40)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the promotion is not abandoned")
+def test_store_gets_a_leader_if_the_voter_has_only_the_history_of_a_dead_candidate():
+    with create_store_with_stalling_candidate() as store:
+        leader = store.wait_until_caught_up()
+        candidate = depose_leader(store, leader)
+        (voter,) = set(INDEXES) - {leader, candidate}
+        store.pause(voter)
+        query_node(store, candidate, "SELECT pg_promote(wait_seconds => 300)")
+        store.kill(candidate)
+        source, target = (store.get_path(i) / "state/postgres/pg_wal" for i in (candidate, voter))
+        subprocess.run(["cp", "-p", max(source.glob("*.history")), target], check=True)
+        store.resume(leader, voter)
         store.wait_for_statuses(lambda nodes: leader in nodes and not nodes[leader].is_primary)
         store.wait_for_statuses(lambda nodes: any(s.is_primary for s in nodes.values()), 40)
 

@@ -110,3 +110,14 @@ def test_disks_keep_only_the_two_copies_of_the_committed_checkpoint(seed):
     copy_counts = Counter(name for node in simulation.workers.values() for name in node.disk.files)
     assert {copy_counts[name] for name in committed_names} == {2}
     assert set(copy_counts.values()) <= {1, 2}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_search_that_needs_the_memory_of_a_worker_with_a_full_disk_saves_no_checkpoints(seed):
+    simulation = Simulation(
+        seed, LARGE_GRID, [SMALL_MEMORY_BYTES] * 2, has_faults=False, suspension_seconds=10**6
+    )
+    (disk := SimulatedDisk(simulation, "full")).is_full = True
+    simulation.start_worker(disk, 16 * SMALL_MEMORY_BYTES)
+
+    verify_records(LARGE_GRID, simulation.run())

@@ -289,7 +289,11 @@ class Coordinator:
         # A new start on the same workers would soon exhaust their memory again.
         needs_memory = plan is None or (plan.is_new_start and self._exhausted_capacity > 0)
         is_waiting = not (has_all_workers or is_overdue)
-        if needs_memory and not is_waiting and self._port.raise_worker_limit():
+        causes = (member.suspension_cause for member in self.membership.members.values())
+        if needs_memory and not self.membership.needs_failed_disks and "disk" in causes:
+            self.membership.needs_failed_disks = True
+            self._begin_epoch("its states need the memory of workers whose disks have failed")
+        elif needs_memory and not is_waiting and self._port.raise_worker_limit():
             self._has_standby_workers = True
             self._begin_epoch("its states need the memory of standby workers")
         elif needs_memory and is_waiting and self._has_standby_workers:

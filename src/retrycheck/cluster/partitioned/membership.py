@@ -30,6 +30,8 @@ class Membership:
         self._settings = settings
         self.members: dict[str, Member] = {}
         self._slow_machine_ends: dict[str, float] = {}
+        # Whether the search has lacked the memory of a worker whose disk has failed.
+        self.needs_failed_disks = False
 
     def add_member(self, member: Member, now: float) -> None:
         """A worker that is restarted on an excluded machine stays excluded."""
@@ -85,7 +87,7 @@ class Membership:
     def choose_participants(self) -> tuple[list[WorkerInfo], bool]:
         """Return the sorted workers of the next epoch, and whether it can write checkpoints.
 
-        If most disks fail, the search needs their workers more than it needs checkpoints.
+        If most disks fail or memory is short, their workers matter more than checkpoints.
         """
         reachable = [self.members[info.worker_id] for info in self.list_reachable_workers()]
         available = [member for member in reachable if not member.is_recalled]
@@ -93,7 +95,7 @@ class Membership:
             member for member in available if member.suspension_cause != "slow"
         ] or available
         healthy = [member for member in available if member.suspension_cause != "disk"]
-        is_durable = 2 * len(healthy) >= len(available)
+        is_durable = (1 if self.needs_failed_disks else 2) * len(healthy) >= len(available)
         members = healthy if is_durable else available
         return sort_workers([member.info for member in members]), is_durable
 

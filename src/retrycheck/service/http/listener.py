@@ -24,7 +24,7 @@ from retrycheck.service.tasks import TaskSet
 # The connections without a request in progress, including those in their handshake.
 MAX_IDLE_CONNECTION_COUNT = 1024
 MAX_CONNECTION_COUNT = IN_PROGRESS_REQUEST_COUNT + MAX_IDLE_CONNECTION_COUNT
-MAX_PENDING_SOCKET_COUNT = 2048
+MAX_PENDING_SOCKET_COUNT = MAX_CONNECTION_COUNT
 
 # An iteration of the event loop starts one socket, and one more for each such part of its duration.
 _SECONDS_PER_START = 0.003

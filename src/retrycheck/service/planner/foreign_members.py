@@ -15,7 +15,11 @@ _EXEMPTIONS = ("accept", "bounds")
 
 
 def iter_added_members(
-    own: Sequence[Part], others: Sequence[Part], head_parts: Sequence[Part], owners: Owners
+    own: Sequence[Part],
+    others: Sequence[Part],
+    head_parts: Sequence[Part],
+    other_head_parts: Sequence[Part],
+    owners: Owners,
 ) -> Iterator[Diagnostic]:
     """The linker takes the union of the copies, so one could add a mark that proofs trust.
 
@@ -23,18 +27,26 @@ def iter_added_members(
     """
     subjects = set(map(get_subject, own))
     foreign, held = (_map_members(parts, subjects) for parts in (others, head_parts))
+    # Two copies that enter together must not vouch for each other.
+    declarers = {(get_component(p), get_subject(p)) for p in others if get_subject(p) in subjects}
+    settled = (
+        part
+        for part in other_head_parts
+        if get_subject(part) in subjects and (get_component(part), get_subject(part)) in declarers
+    )
+    foreign = {s: m for s, m in foreign.items() if s not in held} | _map_members(settled, subjects)
     for part in own:
         section, name = subject = get_subject(part)
         export, owner = part.compiled, getattr(owners, section, {}).get(name)
         if subject not in foreign or not isinstance(export, Export) or owner == get_component(part):
             continue
-        known = foreign[subject] | held.get(subject, {})
         is_demand = export.effect is not None and export.effect.once_per != "step"
         allowed = (*_EXEMPTIONS, *(["once_per"] if is_demand else ())) if subject in held else ()
         for member, value in sorted(map_optional_members(export).items()):
             # A field that the others lack is new, with its namespace.
             is_new_field = member.startswith("fields.") and member not in foreign[subject]
-            if value not in (None, known.get(member)) and not (is_new_field or member in allowed):
+            known = (None, foreign[subject].get(member), held.get(subject, {}).get(member))
+            if value not in known and not (is_new_field or member in allowed):
                 message = (
                     f"another component declares `{section}.{name}`, and this token may not add "
                     f"`{member}` to it"

@@ -74,21 +74,27 @@ _DELETABLE_MEMBERS = ("accept", "bookkeeping", "description", "initial", "on_mis
 
 
 def list_foreign_edits(
-    prefix: str, parts: Sequence[Part], head_parts: Sequence[Part], owners: Owners | None = None
+    prefix: str,
+    parts: Sequence[Part],
+    head_parts: Sequence[Part],
+    owners: Owners | None = None,
+    whole_head_parts: Sequence[Part] | None = None,
 ) -> list[Diagnostic]:
     """Return what the component whose file names start with `prefix` declares for others.
 
     `parts` are those of the whole model, and `head_parts` those of the component in the head. What
     it declared there for a shared subject may stay, so that a newcomer cannot block it.
+    `whole_head_parts` is needed if other components differ from the head too.
     """
     own, others = _split_parts(prefix, parts)
+    other_head_parts = _split_parts(prefix, whole_head_parts)[1] if whole_head_parts else others
     procedures = _map_procedures((*head_parts, *parts))
     usage, other_usage, head_usage = (Usage(p, procedures) for p in (own, others, head_parts))
     return [
         *_list_extensions(own, {*map(get_subject, others)} - _collect_kept_splits(own, head_parts)),
         *_iter_partial_copies(own, others, head_usage),
         *_iter_foreign_exemptions(own, others, head_parts),
-        *iter_added_members(own, others, head_parts, owners or Owners()),
+        *iter_added_members(own, others, head_parts, other_head_parts, owners or Owners()),
         *_iter_foreign_fields(usage, other_usage, head_usage),
         *iter_raised_item_counts(usage, other_usage, head_usage),
         *_iter_foreign_services(usage, other_usage, head_usage),
