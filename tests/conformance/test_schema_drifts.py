@@ -100,6 +100,7 @@ CASES = {
         "durability: table shop.payments",
     ),
     "real": (KEYED.replace("amount int", "amount real"), "type: table shop.payments: amount"),
+    "real key": (KEYED.replace("id text", "id real"), "type: table shop.payments: order_id"),
     "numeric": (KEYED.replace("amount int", "amount numeric(12, 2)"), None),
     "row security": (
         f"{KEYED}{ALTER} ENABLE ROW LEVEL SECURITY;",
@@ -155,6 +156,31 @@ def test_options_of_mysql_are_compared(conform, sql, expected):
 
 
 ADD = f"{ALTER} ADD UNIQUE (order_id);"
+RELAX = f"CREATE FUNCTION relax() RETURNS int LANGUAGE plpgsql AS $$ BEGIN {DROP} END $$;"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"{RELAX} DO $$ DECLARE n int; BEGIN n := relax(); END $$;",
+        f"{RELAX} UPDATE payments SET amount = relax();",
+        "DROP COLLATION exact CASCADE;",
+        "DROP EXTENSION citext CASCADE;",
+        "CREATE TEMP TABLE payments (order_id text);",
+        f'{ALTER} ADD "Order_ID" text NOT NULL UNIQUE;',
+        "ALTER ROLE shop SET synchronous_commit = off;",
+        "ALTER SEQUENCE outbox_id_seq MAXVALUE 2 CYCLE;",
+    ],
+)
+def test_statement_with_an_indirect_effect_is_unverified(conform, sql):
+    result = conform(MODEL, sql=OUTBOX + KEYED + sql)
+    assert [finding["code"] for finding in result.list_findings()] == ["statement-not-understood"]
+
+
+def test_outbox_has_the_columns_of_its_binding(conform):
+    bindings = "services: {shop: {outboxes: {outbox: {table: outbox, topic_column: channel}}}}"
+    result = conform(MODEL, sql=OUTBOX + KEYED, bindings=bindings)
+    assert result.list_codes() == ["missing-column: outbox shop.outbox"]
 
 
 @pytest.mark.parametrize(
@@ -169,6 +195,10 @@ ADD = f"{ALTER} ADD UNIQUE (order_id);"
         ({"2.do.drop.sql": DROP, "2.undo.drop.sql": ADD}, 1),
         ({"2_note.sql/up.sql": "", "2_note.sql/down.sql": DROP, "README.md": ""}, 0),
         ({"V2__DropIndex.java": ""}, 3),
+        ({"changelog.yaml": ""}, 3),
+        ({"2.sql": f"-- Down migration is not possible.\n{DROP}"}, 1),
+        ({"V2__drop.sql": f"-- Down migration\n{DROP}"}, 1),
+        ({"2.sql": f"-- !Ups\n{DROP}\n-- !Downs\n{ADD}"}, 1),
     ],
     ids=lambda value: " ".join(value) if isinstance(value, dict) else None,
 )

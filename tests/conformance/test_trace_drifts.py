@@ -84,6 +84,9 @@ def test_work_counts_from_the_end_of_its_span(conform, name, successor, exit_cod
         ([INSERT, "SELECT jsonb_build_object('a', id) FROM inbox"], 0),
         ([INSERT, "SELECT add_points(id) FROM inbox"], 3),
         ([INSERT, "SELECT oid FROM pg_type"], 0),
+        ([INSERT.replace("($1)", "($1), ($2)")], 1),
+        (["SET LOCAL synchronous_commit = off", INSERT], 3),
+        (["SET synchronous_commit TO remote_apply", INSERT], 0),
         ([INSERT, "INSERT INTO pg_points (id) VALUES ($1)"], 1),
     ],
 )
@@ -92,6 +95,30 @@ def test_statement_agrees_in_its_key_schema_and_effects(conform, queries, exit_c
     bindings = "services: {shop: {tables: {inbox: {name: public.inbox}}}}"
     result = conform(create_model(INSERT_STEP), traces=traces, bindings=bindings)
     assert result.exit_code == exit_code
+
+
+@pytest.mark.parametrize(
+    ("mark", "has_publish", "exit_code"),
+    [
+        ("DELETE FROM outbox WHERE id = $1", True, 0),
+        ("DELETE FROM outbox WHERE id IN ($1, $2)", True, 0),
+        ("UPDATE outbox SET is_claimed = true WHERE id = $1", False, 0),
+        ("DELETE FROM outbox WHERE id = $1", False, 3),
+        ("DELETE FROM outbox", True, 3),
+        ("UPDATE outbox SET is_sent = true WHERE id <= $1", True, 3),
+    ],
+)
+def test_relay_marks_only_published_rows(conform, mark, has_publish, exit_code):
+    model = create_model("{publish: receipts, outbox: outbox, values: {id: input.id}}")
+    spans = ["SELECT * FROM outbox", *[create_publish("receipts")] * has_publish, mark]
+    traces = encode_traces(
+        create_delivery("INSERT INTO outbox (payload) VALUES ($1)"),
+        create_delivery(*spans, topic="ticks"),
+    )
+    bindings = "services: {shop: {outboxes: {outbox: {table: outbox, topic: receipts}}}}"
+    result = conform(model, traces=traces, bindings=bindings)
+    assert result.exit_code == exit_code
+    assert result.list_codes() == ["relay: shop: relay"] * bool(exit_code)
 
 
 LEVEL = "TRANSACTION ISOLATION LEVEL SERIALIZABLE"

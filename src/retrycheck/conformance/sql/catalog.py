@@ -126,6 +126,7 @@ class Catalog:
     """`findings` has the statements that were not understood.
 
     `routines` has the words of each function, and `events` has MySQL's scheduled ones.
+    `schema_routines` are the functions that may change the schema.
     `collations` tells whether each that a script creates is deterministic.
     """
 
@@ -137,6 +138,7 @@ class Catalog:
     findings: list[Finding] = field(default_factory=list)
     statement_count: int = 0
     routines: dict[str, frozenset[str]] = field(default_factory=dict)
+    schema_routines: set[str] = field(default_factory=set)
     events: dict[str, Constraint] = field(default_factory=dict)
     collations: dict[str, bool] = field(default_factory=dict)
 

@@ -3,7 +3,13 @@
 import itertools
 from collections.abc import Iterator
 
-from retrycheck.conformance.bindings import Bindings, TableBinding, list_outboxes, matches_any
+from retrycheck.conformance.bindings import (
+    Bindings,
+    OutboxBinding,
+    TableBinding,
+    list_outboxes,
+    matches_any,
+)
 from retrycheck.conformance.declarations import Index, Service, Table
 from retrycheck.conformance.field_types import compare_types
 from retrycheck.conformance.findings import Comparison, Finding, format_count, format_names
@@ -16,6 +22,7 @@ from retrycheck.conformance.sql.table_defects import (
 from retrycheck.schema.locations import Location
 
 _EXACT_NUMBER_TYPES = ("numeric", "decimal", "dec", "money", "bit")
+_APPROXIMATE_TYPES = ("real", "float", "float4", "float8", "double")
 MIGRATION_TABLES = (
     *("alembic_version", "flyway_schema_history", "schema_migrations", "goose_db_version"),
     *("django_migrations", "databasechangelog*", "_prisma_migrations", "ar_internal_metadata"),
@@ -28,9 +35,9 @@ def compare_catalog(services: list[Service], catalog: Catalog, bindings: Binding
         service_binding = bindings.get_service(service.name)
         names = []
         for outbox in sorted(list_outboxes(service)):
-            outbox_binding = service_binding.outboxes.get(outbox)
-            names.append((outbox_binding.table if outbox_binding else outbox).lower())
-            findings += iter_outbox_findings(service, outbox, names[-1], catalog)
+            outbox_binding = service_binding.outboxes.get(outbox, OutboxBinding(outbox))
+            names.append(outbox_binding.table.lower())
+            findings += iter_outbox_findings(service, outbox, outbox_binding, catalog)
         for table in service.tables.values():
             binding = service_binding.get_table(table.name)
             names.append(binding.name)
@@ -109,6 +116,10 @@ class _TableComparison:
                 yield self._create_finding(
                     "missing-column", name, message, location, self._actual.location, hint
                 )
+            elif name in table.key.columns and column.type_name in _APPROXIMATE_TYPES:
+                message = f"The type {column.type_name} rounds different keys to one value."
+                hint = "Use an exact type."
+                yield self._create_finding("type", name, message, location, column.location, hint)
             elif name in table.key.columns and column.is_nullable:
                 if self._get_columns(table.key) not in null_safe_keys:
                     message = "The key column can be null, and rows with null never conflict."

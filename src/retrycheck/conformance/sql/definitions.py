@@ -50,7 +50,7 @@ class TableEditor:
         if is_index or cursor.find_phrase(*_CONSTRAINT_STARTS, "EXCLUDE USING", "EXCLUDE ("):
             self._add_constraint(cursor)
         else:
-            self._define_column(cursor)
+            self._add_column(cursor)
 
     def add_index(self, index: Constraint, cursor: Cursor, suffix: str) -> None:
         """`cursor` is at the list of columns."""
@@ -149,9 +149,14 @@ class TableEditor:
             for element in cursor.take_group().iter_items():
                 self.add_element(element)
         elif is_column:
-            self._define_column(cursor)
+            self._add_column(cursor)
         else:
             self.add_element(cursor)
+
+    def _add_column(self, cursor: Cursor) -> None:
+        if (name := cursor.get_token().text.lower()) in self._table.columns:
+            raise StatementError(f"apart from case, {self._table.name} has a column {name}")
+        self._define_column(cursor)
 
     def _drop(self, cursor: Cursor) -> None:
         is_mysql = self._catalog.is_mysql

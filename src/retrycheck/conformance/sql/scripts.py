@@ -21,18 +21,17 @@ _MYSQL_MARKER = re.compile(
     r"(?:(?<![,(\s])\s+AUTO_INCREMENT\b|\bENGINE\s*=\s*\w++(?![^;(]*\)))",
     re.IGNORECASE | re.MULTILINE,
 )
-# goose, sql-migrate, dbmate, node-pg-migrate, tern and MyBatis keep the inverse in the same file.
+# goose, sql-migrate, dbmate, MyBatis, Play, node-pg-migrate and tern keep the inverse in the file.
 _DOWN_SECTION = re.compile(
-    r"^--(?:\s*(?:(?:\+goose |\+migrate |migrate:)down|down migration|//\s*@undo)\b"
-    r"|-- create above / drop below ----)"
+    r"^(?:# -)?--(?:\s*(?:(?:\+goose |\+migrate |migrate:)down|//\s*@undo|!downs)\b"
+    r"|\s*down migration[ \t]*$|-- create above / drop below ----)"
     r".*?(?=^--\s*(?:(?:\+goose |\+migrate |migrate:)up|up migration)\b|\Z)",
     re.IGNORECASE | re.MULTILINE | re.DOTALL,
 )
 # An underscore belongs to the description, as in `2_scale_down.sql`.
 _DOWN_FILE = re.compile(r"U\d[\d._]*__.*|\d+\.undo\..*|(?:.*\.)?(?:down|rollback|undo)\.\w+")
 _DOWN_SUFFIX = re.compile(r"(.*)_(?:down|rollback|undo)\.sql")
-_VERSIONED_FILE = re.compile(r"[VB]?\d|R__")
-_DESCRIPTIVE_SUFFIXES = (".conf", ".json", ".md", ".pyc", ".txt")
+_DESCRIPTIVE_SUFFIXES = (".conf", ".json", ".md", ".pyc", ".sum", ".toml", ".txt")
 _FLYWAY_FILE = re.compile(r"([VB])(\d+(?:[._]\d+)*)__")
 _COMMON_TOKENS = r"""
     | (?P<word> (?:\w|\$\{[\w:.]+\})(?:[\w$](?!\{)|\w|\$\{[\w:.]+\})* )
@@ -116,7 +115,7 @@ def list_script_files(paths: Sequence[Path]) -> ScriptFiles:
         result.programs.extend(
             file
             for file in sorted(files.difference(undo_files, scripts))
-            if _VERSIONED_FILE.match(file.name) and file.suffix not in _DESCRIPTIVE_SUFFIXES
+            if file.suffix not in _DESCRIPTIVE_SUFFIXES and file.stem not in ("README", "__init__")
         )
     return result
 
@@ -136,7 +135,9 @@ def read_scripts(files: Sequence[Path]) -> list[Script]:
         content = read_bytes(file)
         text = content.decode(json.detect_encoding(content), "replace")
         text = text.replace("\r\n", "\n").replace("\r", "\n")
-        text = _DOWN_SECTION.sub(lambda match: "\n" * match[0].count("\n"), text)
+        # Flyway executes the whole file.
+        if not _FLYWAY_FILE.match(file.name):
+            text = _DOWN_SECTION.sub(lambda match: "\n" * match[0].count("\n"), text)
         scripts.append(Script(format_path(file), text))
     return scripts
 

@@ -22,8 +22,9 @@ from retrycheck.conformance.sql.scripts import (
 )
 from retrycheck.schema.locations import Location
 
+_DATA_STATEMENTS = ("INSERT", "UPDATE", "DELETE", "REPLACE", "MERGE", "WITH")
 _NEUTRAL_STATEMENTS = (
-    *("INSERT", "UPDATE", "DELETE", "REPLACE", "MERGE", "WITH", "COPY", "TRUNCATE", "SET", "RESET"),
+    *(*_DATA_STATEMENTS, "COPY", "TRUNCATE", "SET", "RESET"),
     *("BEGIN", "START", "COMMIT", "END", "SAVEPOINT", "RELEASE", "LOCK", "UNLOCK", "GRANT", "SHOW"),
     *("REVOKE", "COMMENT", "ANALYZE", "VACUUM", "REINDEX", "CLUSTER", "REFRESH", "FLUSH"),
     *("OPTIMIZE", "SECURITY LABEL", "NOTIFY"),
@@ -133,7 +134,7 @@ class _Replay:
         elif verb := cursor.take_phrase("CREATE", "ALTER", "DROP"):
             self._apply_definition(verb, cursor)
         elif cursor.take_phrase("DO"):
-            if any(_SCHEMA_CHANGE.search(token.text) for token in cursor.tokens):
+            if self._may_change_schema(cursor.tokens):
                 raise StatementError("procedural code is not executed")
         elif cursor.take_phrase("SELECT"):
             if (strings := cursor.list_strings())[:1] == ("search_path",) and any(strings[1:]):
@@ -143,7 +144,15 @@ class _Replay:
                 if token.keyword == "INTO" or (is_call and token.keyword not in _NEUTRAL_FUNCTIONS):
                     raise StatementError(f"the effect of `{token.text}` is unknown")
         else:
-            cursor.expect_phrase(*_NEUTRAL_STATEMENTS)
+            verb = cursor.expect_phrase(*_NEUTRAL_STATEMENTS)
+            names = _collect_words(cursor) & self._catalog.schema_routines
+            if names and verb in _DATA_STATEMENTS:
+                raise StatementError(f"the routine `{min(names)}` is not executed")
+
+    def _may_change_schema(self, tokens: list[Token]) -> bool:
+        return any(_SCHEMA_CHANGE.search(token.text) for token in tokens) or bool(
+            _collect_words(Cursor(tokens)) & self._catalog.schema_routines
+        )
 
     def _set_variable(self, cursor: Cursor) -> None:
         is_local = cursor.take_phrase("LOCAL", "SESSION") == "LOCAL"
@@ -162,11 +171,14 @@ class _Replay:
             cursor.skip_item()
         # A dump can begin by dropping all that it then creates.
         is_cleanup = not self._catalog.tables and Cursor(cursor.tokens).seek_phrase("DROP")
-        if {"TEMP", "TEMPORARY"} & modifiers or (is_cleanup and verb != "CREATE"):
+        if is_cleanup and verb != "CREATE":
             return
         cursor.take_phrase("CONCURRENTLY")
         is_optional = bool(cursor.take_phrase("IF EXISTS", "IF NOT EXISTS"))
         match verb, noun:
+            case _ if {"TEMP", "TEMPORARY"} & modifiers:
+                if table := self._find_table(cursor.take_qualified_name()[-1:]):
+                    raise StatementError(f"it hides the table {table.name} from later statements")
             case "CREATE", "TABLE":
                 self._create_table(cursor, is_optional, "UNLOGGED" in modifiers)
             case "ALTER", "TABLE":
@@ -176,7 +188,15 @@ class _Replay:
                     if table := self._find_table(item.take_qualified_name()):
                         del self._catalog.tables[table.schema, table.name]
             case "CREATE", "FUNCTION" | "PROCEDURE":
-                self._catalog.routines[cursor.take_qualified_name()[-1]] = _collect_words(cursor)
+                name = cursor.take_qualified_name()[-1]
+                self._catalog.routines[name] = _collect_words(cursor)
+                if self._may_change_schema(cursor.tokens):
+                    self._catalog.schema_routines.add(name)
+            case "ALTER", "ROLE" | "USER" | "DATABASE":
+                if {"synchronous_commit", "off"} <= _collect_words(cursor):
+                    raise StatementError("with `synchronous_commit` off, a crash loses commits")
+            case "ALTER", "SEQUENCE" if cursor.seek_phrase("NO CYCLE", "CYCLE") == "CYCLE":
+                raise StatementError("a sequence that cycles repeats its values")
             case _, "EVENT" if self._catalog.is_mysql:
                 self._change_event(verb, cursor)
             case "CREATE", "COLLATION":
@@ -210,6 +230,8 @@ class _Replay:
                 tables = self._catalog.tables
                 self._catalog.tables = {key: tables[key] for key in tables if key[0] not in names}
             case "DROP", "DOMAIN" if self._catalog.domains and cursor.seek_phrase("CASCADE"):
+                raise StatementError("the columns that CASCADE drops are unknown")
+            case "DROP", "COLLATION" | "EXTENSION" if cursor.seek_phrase("CASCADE"):
                 raise StatementError("the columns that CASCADE drops are unknown")
 
     def _find_table(self, parts: list[str]) -> SqlTable | None:

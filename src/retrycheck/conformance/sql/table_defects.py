@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from retrycheck.conformance.bindings import OutboxBinding
 from retrycheck.conformance.declarations import Service
 from retrycheck.conformance.findings import Finding, format_names
 from retrycheck.conformance.sql.catalog import Catalog, Constraint, SqlTable
@@ -27,14 +28,21 @@ def iter_table_defects(
 
 
 def iter_outbox_findings(
-    service: Service, outbox: str, table_name: str, catalog: Catalog
+    service: Service, outbox: str, binding: OutboxBinding, catalog: Catalog
 ) -> Iterator[Finding]:
     subject, location = f"outbox {service.name}.{outbox}", service.location
+    table_name = binding.table.lower()
     if len(tables := catalog.find_tables(table_name)) != 1:
         message = f"The schema has {len(tables) or 'no'} tables named {table_name}."
         hint = "Set its `table` under `outboxes` in the bindings."
         yield Finding("unverified", "missing-table", subject, message, location, hint=hint)
         return
+    for name in filter(None, (binding.topic_column, binding.message_column)):
+        if name.lower() not in tables[0].columns:
+            message = f"The table has no column {name}."
+            yield Finding(
+                "mismatch", "missing-column", subject, message, location, tables[0].location
+            )
     yield from iter_table_defects(subject, location, tables[0], catalog)
     for table in (*tables, *catalog.list_partitions(tables[0])):
         for index in table.list_unique_indexes():

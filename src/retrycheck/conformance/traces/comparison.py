@@ -27,7 +27,7 @@ from retrycheck.conformance.traces.graph import Goal, Graph, UnsupportedStepErro
 from retrycheck.conformance.traces.keys import KeyChecker
 from retrycheck.conformance.traces.matching import Match, Matcher, Mismatch, StateLimitError
 from retrycheck.conformance.traces.records import Attempt, Entry
-from retrycheck.conformance.traces.relays import find_unconfirmed_row, is_relay
+from retrycheck.conformance.traces.relays import find_unconfirmed_row, find_unmatched_mark, is_relay
 
 _MAX_LISTED_EVENTS = 12
 
@@ -238,6 +238,11 @@ class _ServiceComparison:
                 message = "The relay marks a row of the outbox before the broker has confirmed it."
                 hint = "Mark a row after its publish succeeds. Proofs assume that no row is lost."
                 finding = Finding("mismatch", "relay", f"{name}: relay", message, hint=hint)
+                self._add_finding(finding, attempt, index)
+            elif (index := find_unmatched_mark(events)) is not None:
+                message = "The relay may mark a row of the outbox that it has not published."
+                hint = "Mark the published rows by their keys, or `accept` this in the bindings."
+                finding = Finding("unverified", "relay", f"{name}: relay", message, hint=hint)
                 self._add_finding(finding, attempt, index)
         elif entry is None:
             message = "This work is below no server or consumer span, so it was not compared."

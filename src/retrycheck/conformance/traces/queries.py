@@ -35,7 +35,8 @@ _CONTROL_STATEMENTS = {
     "begin": r"BEGIN|START TRANSACTION",
     "isolation": r"SET (?:LOCAL )?TRANSACTION",
     "session_isolation": r"SET SESSION (?:CHARACTERISTICS AS )?TRANSACTION",
-    "unknown": r"ROLLBACK (?:WORK |TRANSACTION )?TO|SET .*ISOLATION|SET .*AUTOCOMMIT",
+    "unknown": r"ROLLBACK (?:WORK |TRANSACTION )?TO|SET .*ISOLATION|SET .*AUTOCOMMIT"
+    r"|SET .*SYNCHRONOUS_COMMIT(?! ?(?:=|TO) ?'?(?:ON|LOCAL|REMOTE))",
     "commit": r"COMMIT|END",
     "rollback": r"ROLLBACK|ABORT",
     "neutral": r"SET|SHOW|RESET|SAVEPOINT|RELEASE|DISCARD|DEALLOCATE|USE|LISTEN|UNLISTEN",
@@ -92,6 +93,7 @@ class Statement:
     `mode` is the row lock of a read, the `on_conflict` of an insert, the level of a transaction or
     the waiting of a lock. `equalities` has the columns that the condition sets equal to a value,
     and `condition_columns` all that it tests. `target` is a table, or a function that is unknown.
+    `has_range` tells whether the condition of an update or a delete compares by order.
     """
 
     kind: str
@@ -103,6 +105,7 @@ class Statement:
     assignments: dict[str, Operand] = field(default_factory=dict)
     conflict_columns: frozenset[str] = frozenset()
     is_aggregate: bool = False
+    has_range: bool = False
     schema: str = ""
 
     @functools.cached_property
@@ -193,8 +196,8 @@ def _iter_statements(tree: Any, derived_names: set[str]) -> Iterator[Statement]:
     for table in tables:
         schema = table.db.lower()
         if schema not in _SYSTEM_SCHEMAS and (schema or not _SYSTEM_TABLE.fullmatch(table.name)):
-            statement = _read_write(tree, table) if table is target else _read_select(tree, table)
-            yield replace(statement, schema=schema)
+            accesses = _iter_writes(tree, table) if table is target else [_read_select(tree, table)]
+            yield from (replace(statement, schema=schema) for statement in accesses)
 
 
 def _read_select(tree: Any, table: exp.Table) -> Statement:
@@ -213,17 +216,28 @@ def _read_select(tree: Any, table: exp.Table) -> Statement:
     )
 
 
-def _read_write(tree: Any, table: exp.Table) -> Statement:
-    name = table.name.lower()
+def _iter_writes(tree: Any, table: exp.Table) -> Iterator[Statement]:
+    """An insert is one statement for each row of its `VALUES`."""
     if not isinstance(tree, exp.Insert):
-        equalities, columns = _read_conditions([tree.args.get("where")], table)
-        kind = "update" if isinstance(tree, exp.Update) else "delete"
-        assignments = _read_assignments(tree.expressions)
-        return Statement(kind, name, "", equalities, columns, assignments=assignments)
-    source, conflict = tree.expression, tree.args.get("conflict")
-    if isinstance(source, exp.Select) and source.args.get("where"):
+        where = tree.args.get("where")
+        yield Statement(
+            "update" if isinstance(tree, exp.Update) else "delete",
+            table.name.lower(),
+            "",
+            *_read_conditions([where], table),
+            assignments=_read_assignments(tree.expressions),
+            has_range=bool(where and where.find(exp.LT, exp.LTE, exp.GT, exp.GTE, exp.Between)),
+        )
+    elif isinstance(source := tree.expression, exp.Values):
+        yield from (_read_insert(tree, table, row.expressions) for row in source.expressions)
+    elif isinstance(source, exp.Select) and source.args.get("where"):
         raise _UnsupportedError
-    row = source.expressions[0].expressions if isinstance(source, exp.Values) else []
+    else:
+        yield _read_insert(tree, table, [])
+
+
+def _read_insert(tree: Any, table: exp.Table, row: list[Any]) -> Statement:
+    name, conflict = table.name.lower(), tree.args.get("conflict")
     names = [item.name.lower() for item in tree.this.expressions]
     values = dict.fromkeys(names, Operand()) | dict(
         zip(names, map(_read_operand, row), strict=False)

@@ -29,6 +29,25 @@ def find_unconfirmed_row(events: tuple[Event, ...]) -> int | None:
     return confirmed[-1] if marks[-1] < confirmed[-1] and events[-1].kind == "return" else None
 
 
+def find_unmatched_mark(events: tuple[Event, ...]) -> int | None:
+    """Return the index of a mark that may cover a row which the attempt did not publish.
+
+    A range also covers a row that commits after the read. Without a publish, an update can be a
+    claim, and a delete with a condition and no read can be the cleanup of published rows.
+    """
+    has_publish = has_read = False
+    for index, event in enumerate(events):
+        has_publish |= event.kind == "publish"
+        has_read |= event.kind == "read"
+        statement = event.statement
+        if event.outcome == "false" or event.kind not in ("delete", "update" * has_publish):
+            continue
+        is_range = statement.has_range and not statement.equalities
+        if not statement.condition_columns or (is_range if has_publish else has_read):
+            return index
+    return None
+
+
 def _list_committed_marks(events: tuple[Event, ...]) -> list[int]:
     """Return the indexes of the events at which an update or a delete became durable."""
     indexes, is_pending = [], False
