@@ -69,7 +69,7 @@ class Graph:
         self.parser = Expressions(collect_binding_names(operation.steps))
         self.vertices: list[Vertex] = []
         poll = get_mapping(operation.node).get("poll")
-        self.poll = poll and Expectation("table", poll, service, self.parser)
+        self.poll = None if poll is None else Expectation("table", poll, service, self.parser)
         self._service = service
         location = operation.node.get_key_location()
         self.failure = self._add_vertex(Vertex("fail", location))
