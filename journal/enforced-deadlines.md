@@ -40,6 +40,7 @@ SIGKILL: the kernel kills it when the server's end closes, also while it is paus
 | Model | Cause | Fix |
 |---|---|---|
 | 30 Boolean bindings that each use the previous one twice | `decide_condition` followed them as a tree | A memo for each binding. The lint on large expressions then gives unknown |
+| 34 conditions whose branches both bind the next name | The origins and the preserved fields of a key were followed as a tree. An independent test of the limits found it after the other fixes | A memo for each binding |
 | 24 services that each call the next twice | One attempt for each path of calls, which counted too little toward the limit on work | Each counts the square of its depth. At a count of 1 the test took 101 s, since each of many analyses ran to the limit; now 0.9 s |
 | 30 procedures that each pass `[x, x]` | A key of 2^30 parts | A key has at most 1,000 parts |
 | Tests of `in` with long lists | `_assume` visited the left operand of each `or` twice | One visit returns both outcomes |

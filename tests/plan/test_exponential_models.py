@@ -35,6 +35,15 @@ def test_chain_of_bindings_ends_at_a_limit():
     assert "limit" in [blocker.cause for blocker in obligation.blockers]
 
 
+def test_key_that_both_branches_of_many_conditions_bind_is_proven():
+    steps = [{"let": {"a0": "input.order_id"}}]
+    for index in range(34):
+        branch = [{"let": {f"a{index + 1}": f"a{index}"}}]
+        steps.append({"if": f"input.amount > {index}", "then": branch, "else": branch})
+    steps.append(CHARGE | {"key": "a34"})
+    assert get_idempotency(create_document(steps, amount="int")).verdict == "proven"
+
+
 def test_chain_of_double_calls_ends_at_a_limit():
     document = create_document([{"call": "c0.run", "values": {"order_id": "input.order_id"}}])
     for index in range(depth := 24):

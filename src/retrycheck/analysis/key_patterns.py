@@ -103,7 +103,7 @@ class KeyAnalysis:
         expression: Expression,
         visited: set[tuple[str, str]],
     ) -> Iterator[Origin]:
-        """`table` is that of `row`. `visited` holds the columns that were followed already."""
+        """`table` is that of `row`. `visited` holds the columns and bindings followed so far."""
         match expression:
             case Constant(value):
                 yield Origin("literal", repr(value))
@@ -122,6 +122,9 @@ class KeyAnalysis:
                 assert table is not None
                 yield from self._iter_column_origins(table, name, visited)
             case Binding(name) | BindingMember(name):
+                if (binding := (operation.name, repr(expression))) in visited:
+                    return
+                visited.add(binding)
                 for step in iter_steps(operation.steps):
                     yield from self._iter_bound_origins(operation, step, expression, visited)
             case Exists() | Expired() | Unary() | Binary():

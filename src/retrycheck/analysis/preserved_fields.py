@@ -35,18 +35,29 @@ def collect_preserved_fields(
     so they preserve nothing. Different fields in two branches are assumed to differ.
     """
 
+    binding_fields: dict[str, set[str]] = {}
+    # Two branches can define two names by each other. A result then depends on `followed`.
+    cyclic_names = set[str]()
+
     def collect_fields(value: Expression, followed: frozenset[str]) -> set[str]:
         match value:
             case Constant():
                 return set()
             case InputField(name):
                 return {name}
-            case Binding(name) if name not in followed and (values := flow.list_values(name)):
+            case Binding(name) if name in binding_fields:
+                return set(binding_fields[name])
+            case Binding(name) if name in followed:
+                cyclic_names.add(name)
+            case Binding(name) if values := flow.list_values(name):
                 computed = {each for each in values if not flow.collect_uses([each])}
                 if len(computed) > 1 and any(_is_sum(flow, each) for each in computed):
                     return set()
                 branches = (collect_fields(each, followed | {name}) for each in values)
-                return merge_branches(*(_add_implied_fields(message, each) for each in branches))
+                fields = merge_branches(*(_add_implied_fields(message, each) for each in branches))
+                if not cyclic_names:
+                    binding_fields[name] = set(fields)
+                return fields
             case Binary("+" | "-") | Unary("-"):
                 terms = {e: c for e, c in _collect_coefficients(flow, value).items() if c}
                 operands = terms if _is_injective(message, terms) else ()
