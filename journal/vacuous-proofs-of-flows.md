@@ -23,7 +23,9 @@ shows the smallest part of the sum in which the counts meet, and the proof must 
 
 - **Faults are computed, not searched.** Without its guard, a poller repeats for free, so the witness needs no fault where the real design needs one for each repeat.
 - **The whole sum is optional.** Two counts of a topic with three stages would need six roots of any type. It is searched within the limits of a trial, and a violation counts.
-- **Resets** need a root that is no setup: three scans set a status, reset it and set it again. A cycle in the values of a column adds lists of three or four roots, also within those limits.
+- **Resets** need a root that is no setup: three scans set a status, reset it and set it again. The first version added a third root only for a cycle in the
+  values of a column. A new design then had a proof in which the third root merely changed a stored route. So three roots without a fault are always searched within those
+  limits, and four for a cycle of three values. If only those lists reach a step, they join the proof.
 - **A replay** accepts any list of the slice's roots, since the plan does not have the added ones.
 
 ## The same kind, elsewhere
@@ -39,4 +41,18 @@ shows the smallest part of the sum in which the counts meet, and the proof must 
 
 ## Cost
 
-The generated company with flows runs no search without guards, since one root reaches each count.
+CPU-seconds of the composed checks of the generated company with flows (seed 9127, 420 services, 24 sagas), in one process on a busy machine. The two versions ran side by side three times.
+
+| Version | Composed checks | With loading and planning | Verdicts of 131 flows and externals |
+|---|---|---|---|
+| 200e1448 | 5.2, 5.7, 5.4 | 18.3, 17.2, 17.4 | 120 proven, 8 unknown, 3 disproven |
+| With this and [the added executions](bug-composed-search-lacked-executions.md) | 6.9, 7.0, 7.3 | 19.1, 19.2, 20.2 | the same counts |
+
+One root reaches each count of those sagas, so they need no search without guards. The difference is that of the third root and the added executions, which were not measured apart.
+The slowest new case needs two setup roots of its own topic, and takes 3.9 s.
+
+## Evidence
+
+- With every guard and key disabled, each proven flow and `once_per` in `tests/intent` has a violation, but for one that then needs 101 roots (`tests/differential/test_labelled_flows.py`).
+- Of nine further faulty designs that the author of the change wrote, seven were disproven at once, one was unknown and one was proven. All nine are disproven now, and their repairs are proven.
+  That is a tuned figure.

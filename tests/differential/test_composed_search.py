@@ -24,7 +24,7 @@ from retrycheck.semantics.execution import environment
 from retrycheck.slices.engines import SearchBudget
 from retrycheck.slices.results import create_unknown
 from retrycheck.slices.searches import FULL_LIMITS, ScenarioSearch, SearchLimits
-from retrycheck.slices.slices import edit_composition
+from retrycheck.slices.slices import edit_composition, has_final_state
 from tests.differential.test_kernel import (
     BUDGET,
     RANDOM_STATE_LIMIT,
@@ -207,9 +207,9 @@ def can_wait_for_other_subscriber(whole, cut):
     kept_names = {item.name for item in (cut.operation, *cut.peers)}
     paths = {fact.path for fact in whole.facts}
     has_retention = any(item.retention for item in whole.externals.values())
-    has_final_state = bool(whole.tables[whole.composition.table].final_state)
     return any(
-        has_retention or (has_final_state and ("operations", item.name, "delivery") not in paths)
+        has_retention
+        or (has_final_state(whole) and ("operations", item.name, "delivery") not in paths)
         for item in (whole.operation, *whole.peers)
         if item.topic and item.name not in kept_names
     )
@@ -221,15 +221,14 @@ def test_cut_has_the_violations_of_the_whole_model(seeds, monkeypatch):
     monkeypatch.setattr(searches, "cut_model", keep_whole_model)
     compared_count = 0
     for seed, whole in iter_composed_slices(cut_slices, has_side_steps=True):
-        actual, expected = find_violations(cut_slices[seed]), find_violations(whole)
+        cut = cut_slices[seed]
+        # An input of an operation outside the cut can be stuck without changing a count.
+        if has_final_state(whole) and len(whole.peers) > len(cut.peers):
+            whole, cut = (edit_composition(s, admits_stuck_inputs=True) for s in (whole, cut))
+        actual, expected = find_violations(cut), find_violations(whole)
         cut_roots = {name for item, _ in actual for name in item.operations}
-        has_other_stuck_inputs = whole.tables[whole.composition.table].final_state and len(
-            whole.peers
-        ) > len(cut_slices[seed].peers)
-        can_wait = can_wait_for_other_subscriber(whole, cut_slices[seed])
+        can_wait = can_wait_for_other_subscriber(whole, cut)
         for (item, semantics), has_violation in expected.items():
-            if has_other_stuck_inputs if has_violation else can_wait and semantics == "must":
-                continue
             roots = tuple(name for name in item.operations if name in cut_roots)
             results = [
                 value
@@ -237,7 +236,10 @@ def test_cut_has_the_violations_of_the_whole_model(seeds, monkeypatch):
                 if (other.operations, mode) == (roots, semantics)
                 and (other.fault_limit == item.fault_limit)
             ]
-            assert set(results) <= {has_violation}, (seed, item, semantics)
+            # Such a wait only removes must executions, and each of those is one of may.
+            is_may_violation = expected.get((item, "may"), True)
+            admitted = {has_violation, is_may_violation if can_wait else has_violation}
+            assert set(results) <= admitted, (seed, item, semantics)
             compared_count += len(results)
     assert compared_count
 

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 import yaml
+from msgspec import to_builtins
 
 from retrycheck.checker import composition, layers
 from retrycheck.relations.index import ModelIndex
@@ -13,7 +14,7 @@ from retrycheck.report.verification import replay_counterexample
 from retrycheck.slices.searches import SearchLimits
 from tests.support.cases import list_mismatches
 from tests.support.intent_models import FLOW, build_files, create_publisher, create_service
-from tests.support.models import load_document, load_path
+from tests.support.models import REPOSITORY_ROOT, load_document, load_path
 from tests.support.reports import FORMATS, edit_document, render_files, write_report
 from tests.support.runs import InlineExecutor, get_obligations, run_command, run_model
 
@@ -168,3 +169,18 @@ def test_proof_consumes_no_assumed_replay_of_a_callee_that_runs():
     report = run_model(load_document(document), select=("sale/invariants",))
     obligation = get_obligations(report)["sale/invariants"]
     assert (obligation.verdict, obligation.consumed_facts) == ("proven", ())
+
+
+def test_counterexample_has_one_name_for_a_value_and_no_value_that_was_not_written():
+    files = {
+        path.name: path.read_bytes()
+        for path in (REPOSITORY_ROOT / "examples" / "freight").glob("*.yaml")
+    }
+    keyed_call = b"call: carrier\n            key: input.order_id\n"
+    assert keyed_call in files["dispatch.yaml"]
+    files["dispatch.yaml"] = files["dispatch.yaml"].replace(keyed_call, b"call: carrier\n")
+    report = LazyReport(render_files(files, select=("fulfilment/*",)))
+    (segment,) = report.obligations["fulfilment/invariants"].counterexample.segments
+    text = json.dumps(to_builtins((segment.inputs, [(e.text, e.changes) for e in segment.events])))
+    assert "order_id fresh#1" in text
+    assert "fresh#2" not in text and "null" not in text

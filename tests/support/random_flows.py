@@ -13,6 +13,7 @@ _SUBSCRIBER_FACTS = {
     "routing": ["round_robin", None],
     "retry_window": ["1h", "1h", "20h", "48h", None],
 }
+_START_DELAYS = ["1h", "1h", "48h", None]
 
 
 class _FlowGenerator:
@@ -20,6 +21,7 @@ class _FlowGenerator:
 
     def __init__(self, seed, has_side_steps, has_stock):
         self._has_stock = has_stock
+        self._delay_rng = random.Random(f"delays {seed}")
         self._rng, self._has_side_steps = random.Random(seed), has_side_steps
         self._is_flow = self._rng.random() < 0.7
         self._topic_count = self._rng.randint(1, 3)
@@ -235,6 +237,8 @@ class _FlowGenerator:
                 for name, value in choices.items()
                 if value and (level or name != "delivery")
             }
+            if level and (delay := self._delay_rng.choice(_START_DELAYS)):
+                facts[f"{service}.op{index}"]["start_delay"] = delay
         if self._rng.random() < 0.15:
             services[service]["operations"]["sweep"] = self._create_poller()
         external = {"outcomes": ["ok", "declined"], "failed_outcomes": "declined"} | self._choose(

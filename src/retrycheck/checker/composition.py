@@ -235,20 +235,25 @@ def _prove_composition(
 def _reach_all_steps(
     slice_: Slice, may: SearchResult, search: LayeredSearch
 ) -> tuple[Slice, SearchResult, LocalResult | None]:
-    """The later values of stored counters may reach the steps that `may` does not."""
+    """The later values of stored counters, or more roots, may reach steps that `may` does not."""
     assert slice_.composition is not None
     if slice_.composition.obstacle is not None:
         cause, clause = slice_.composition.obstacle
         return slice_, may, create_unknown(cause, f"The search found no violation, but {clause}")
     obstacle = find_proof_obstacle(slice_, may)
+    if obstacle is None or obstacle.cause != "low_bounds":
+        return slice_, may, obstacle
     later = edit_composition(slice_, has_later_rows=True)
-    if (
-        obstacle is not None
-        and obstacle.cause == "low_bounds"
-        and create_table_domains(later, "may") != create_table_domains(slice_, "may")
-        and is_exhaustive(later_may := search.run_search(later, "may"))
+    if create_table_domains(later, "may") != create_table_domains(slice_, "may") and is_exhaustive(
+        later_may := search.run_search(later, "may")
     ):
         return later, later_may, find_proof_obstacle(later, later_may)
+    if lists := slice_.composition.further_root_lists:
+        trial = search.create_trial_search()
+        if is_exhaustive(further := trial.run_search(replace_root_lists(slice_, lists), "may")):
+            longer = replace_root_lists(slice_, (*slice_.composition.root_lists, *lists))
+            may = join_results((may, further))
+            return longer, may, find_proof_obstacle(longer, may)
     return slice_, may, obstacle
 
 

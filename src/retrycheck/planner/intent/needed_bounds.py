@@ -20,7 +20,6 @@ from retrycheck.slices.slices import Slice
 
 MAX_RAISED_INPUT_BOUND = 4
 MAX_RAISED_FAULT_BOUND = 6
-_SUMMED_ROOT_COUNT = 3
 
 
 class StoredLimits(NamedTuple):
@@ -48,12 +47,6 @@ def count_needed_roots(flow: Flow, counts: Counts) -> int:
             if amount and RowColumn(counter) in nodes:
                 root_count = max(root_count, limit // amount + 1)
     return root_count
-
-
-def count_summed_roots(counts: Counts) -> int:
-    """A guard that keeps only the latest amount in place of the sum admits any two."""
-    amounts = (count.amount for items in counts.values() for count in items)
-    return 0 if all(isinstance(amount, Constant) for amount in amounts) else _SUMMED_ROOT_COUNT
 
 
 def find_stored_limits(slice_: Slice, operations: Mapping[str, Operation]) -> StoredLimits:

@@ -10,10 +10,9 @@ from retrycheck.planner.intent.key_types import find_mixed_key
 from retrycheck.planner.intent.needed_bounds import (
     MAX_RAISED_INPUT_BOUND,
     count_needed_roots,
-    count_summed_roots,
     find_stored_limits,
 )
-from retrycheck.planner.intent.resettable_guards import count_resetting_roots
+from retrycheck.planner.intent.resettable_guards import has_long_reset
 from retrycheck.planner.intent.returned_identifiers import call_generator
 from retrycheck.planner.intent.root_lists import (
     MAX_ROOT_LIST_COUNT,
@@ -89,7 +88,8 @@ def build_searched_slice(
     )
     if not isinstance(wait, str):
         slice_ = replace(slice_, facts=sort_facts(wait.union(slice_.facts)))
-    further_count = max(count_summed_roots(counts), Bounds().inputs + count_resetting_roots(draft))
+    # A third root can change what the second reads, or pass a guard that forgets an earlier amount.
+    further_count = Bounds().inputs + 1 + has_long_reset(draft)
     if further_count > bounds.input_count:
         longer = list_root_lists(
             operations, draft.tables, root_names, RootBounds(further_count, 0, 0)

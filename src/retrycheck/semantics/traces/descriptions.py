@@ -1,6 +1,7 @@
 """Describe a replayed trace in the terms of the model."""
 
 from collections.abc import Iterable, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -29,10 +30,16 @@ def build_segment(
 ) -> Segment:
     """`goal` can differ from that of `context` in its closed findings."""
     phrases = Phrases(context)
-    inputs = tuple(_describe_input(context, phrases, index) for index in range(len(context.fields)))
+    describe_input, root_count = (
+        partial(_describe_input, context, phrases),
+        context.lineage.root_count,
+    )
+    inputs = tuple(map(describe_input, range(root_count)))
     initial_rows = tuple(_describe_initial_rows(context, phrases))
     writer = EventWriter(phrases)
     events = tuple(map(writer.describe_transition, transitions, number_attempts(transitions)))
+    # A generated value gets its name at its step, and keeps it while an input has it.
+    inputs += tuple(map(describe_input, range(root_count, len(context.fields))))
     if context.slice.composition:
         events = tuple(_add_operations(context, event) for event in events)
     description = HeadlineWriter(context, phrases, violation, transitions).describe_violation()
@@ -67,7 +74,8 @@ def _describe_input(context: ScenarioContext, phrases: Phrases, index: int) -> s
             return f"unused, as {operation.name} never selects {phrases.format_row_id(row_id)}"
         return f"{operation.name} polls {phrases.format_row_id(row_id)}; a match is a new input"
     fields = dict.fromkeys((*operation.input.identity, *operation.input.fields))
-    pairs = phrases.format_pairs((field, context.fields[index][field]) for field in fields)
+    format_fields = phrases.format_pairs if index < lineage.root_count else phrases.format_written
+    pairs = format_fields((field, context.fields[index][field]) for field in fields)
     text = join_phrases(operation.name, "with", pairs)
     return text if parent is None else f"{text}, which continues input {parent + 1}"
 

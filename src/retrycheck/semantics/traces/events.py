@@ -220,7 +220,7 @@ class EventWriter:
 
     def _format_arguments(self, note: CallNote) -> str:
         key_text = note.key and f"key {self._phrases.format_values(note.key)}"
-        return ", ".join(filter(None, (key_text or "", self._phrases.format_pairs(note.values))))
+        return ", ".join(filter(None, (key_text or "", self._phrases.format_written(note.values))))
 
     def _format_resource(self, resource: HeldLock | RowId) -> str:
         if isinstance(resource, HeldLock):
@@ -300,7 +300,7 @@ class EventWriter:
     def _format_message(self, note: PublishNote) -> str:
         name = (self._attempt_number, note.step.index)
         if note.values is not None:
-            fields = self._phrases.format_pairs(zip(note.step.values, note.values, strict=True))
+            fields = self._phrases.format_written(zip(note.step.values, note.values, strict=True))
             self._buffered_messages[name] = f"{note.step.topic}({fields})"
         return self._buffered_messages[name]
 

@@ -3,23 +3,29 @@
 import json
 import re
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from string import ascii_uppercase
 
-from retrycheck.model.declarations import Table
+from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import (
     ABSENT_TEXT,
     Binary,
+    BindingMember,
     Constant,
     Expression,
+    InputField,
+    RowColumn,
     Unary,
     format_operand,
+    iter_nodes,
     iter_subexpressions,
 )
+from retrycheck.model.steps import get_expressions, iter_steps
 from retrycheck.schema.traces import Symbol
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
 from retrycheck.semantics.execution.state import HeldLock, Row, RowId
 from retrycheck.semantics.execution.values import Data, Datum, Generated, Truth, convert_sample
+from retrycheck.semantics.properties.checks import list_operations
 from retrycheck.semantics.properties.labels import TIMEOUT_OUTCOME, Label
 
 # A literal that cannot be mistaken for a symbol, a number or a keyword needs no quotes.
@@ -68,6 +74,11 @@ class Phrases:
                 parts.setdefault(_get_whole_name(name), []).append(value)
         return ", ".join(f"{name} {self._format_parts(values)}" for name, values in parts.items())
 
+    def format_written(self, pairs: Iterable[tuple[str, Datum]]) -> str:
+        """A composed slice has `null` in place of each value that cannot influence a count."""
+        is_cut = self._context.slice.composition is not None
+        return self.format_pairs(pair for pair in pairs if not (is_cut and pair[1] is None))
+
     def _format_parts(self, values: list[Datum]) -> str:
         first, *others = values
         if not others:
@@ -87,7 +98,13 @@ class Phrases:
         return self._context.slice.tables[table].unique
 
     def format_columns(self, table: str, row: Data) -> str:
-        return self.format_pairs(zip(self._context.slice.tables[table].columns, row, strict=True))
+        slice_ = self._context.slice
+        pairs = zip(slice_.tables[table].columns, row, strict=True)
+        if slice_.composition is None or table == slice_.composition.table:
+            return self.format_pairs(pairs)
+        # The slice lacks the writes of any other column, so its initial value can be outdated.
+        kept = {name for item in list_operations(slice_) for name in _iter_columns(item, table)}
+        return self.format_written(pair for pair in pairs if pair[0] in kept)
 
     def format_row_change(self, row_id: RowId, old_row: Row, new_row: Row) -> str:
         composition = self._context.slice.composition
@@ -152,6 +169,22 @@ class Phrases:
             f"the {'undone ' * label.is_undone}{label.kind} {preposition} {label.target}"
             + f" ({details})" * bool(details)
         )
+
+
+def _iter_columns(operation: Operation, table: str) -> Iterator[str]:
+    """Yield a superset of the columns of `table` that the operation assigns or uses."""
+    steps = list(iter_steps(operation.steps))
+    expressions = [expression for step in steps for expression in get_expressions(step)]
+    is_polled = operation.poll is not None and operation.poll.table == table
+    statements = [step for step in steps if getattr(step, "table", None) == table]
+    for step in statements:
+        yield from (*getattr(step, "values", ()), *(getattr(step, "assignments", None) or ()))
+    expressions += filter(None, [operation.poll.where] if operation.poll else [])
+    for node in iter_nodes(expressions) if statements or is_polled else ():
+        if isinstance(node, BindingMember):
+            yield node.member
+        elif isinstance(node, RowColumn) or (is_polled and isinstance(node, InputField)):
+            yield node.name
 
 
 def join_phrases(head: str, connector: str, tail: str) -> str:
