@@ -62,3 +62,20 @@ No engine changed, so a faulty design of these kinds is unknown, and not disprov
 
 A stored report names its model by a hash of the lowered steps. So each change here comes after that hash: the names of
 bindings, the types that have a field, and the `initial` of an indexed table.
+
+## A field in place of `messages`
+
+Users also write the type by hand, as `action: [pay, cancel]`. Two more rewrites merge handlers that way:
+
+| Rewrite | Faulty obligations | Proven before | Now |
+|---|---|---|---|
+| `merge_handlers_by_field` | 67 | 20 | 1 |
+| `merge_requests` | 118 | 35 | 2 |
+
+So a field is a *selector* if its values lead to separate work, and its channel is then split like a topic with `messages`. A
+sender must send a literal, or forward a field of its own input, which is then split too. Otherwise only the slices are split.
+
+The first version took any field with two branches of different work. That split 237 of the 420 services of the generated
+company, whose handlers share most steps between those branches. The copies of those steps looked like conflicts: 115 new
+false hazards, and planning took 534 s in place of 20 s. Now the jobs must share no work, and no handler of that company
+is split. The price is a gap: one working step that both branches share keeps a handler without `messages` from being split.

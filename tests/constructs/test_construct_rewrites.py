@@ -49,6 +49,11 @@ PINNED_NAMES = {
         "shared_inbox_delivery_id_bug worker_inserts_late_bug one_sided_join_bug "
         "shared_ledger_key_bug replay_after_two_bug"
     ),
+    "merge_handlers_by_field": "toggle_on_two_topics_bug one_sided_join_bug job_before_row_bug",
+    "merge_requests": (
+        "operator_resend_bug cancel_during_booking_bug lookup_hides_loss_bug two_providers_bug"
+    ),
+    "add_finer_keys": "charge_then_ignored_insert_bug ignored_conflict_bug",
     "add_dead_letters": "retry_topic_same_inbox_bug",
     "make_transactional": "refund_bug retry_topic_control",
     "make_durable": (
@@ -75,7 +80,7 @@ def check_rewritten_case(rewrite, path, names):
     case = read_case(path)
     if not (names and (result := getattr(construct_rewrites, rewrite)(case))):
         return []
-    if rewrite == "merge_handlers":
+    if isinstance(result, dict):
         pairs = (name.split("/") for name in names)
         names = [f"{result.get(name, name)}/{requirement}" for name, requirement in pairs]
     try:

@@ -1,9 +1,11 @@
 """Rewrites a model with a construct of the language, without repairing its faults.
 
-Each rewrite edits a `Case` in place, and returns whether it has changed something.
+Each rewrite edits a `Case` in place, and returns whether it has changed something. One that merges
+operations returns the new name of each that it has removed.
 """
 
 import copy
+import itertools
 import json
 import re
 
@@ -343,3 +345,86 @@ def merge_handlers(case):
             facts.pop(name, None)
             renamed[name] = names[0]
     return renamed
+
+
+def merge_handlers_by_field(case):
+    """Like `merge_handlers`, but the type is a declared field, and the topic has all fields."""
+    renamed = merge_handlers(case)
+    topic = case.document.get("topics", {}).get("merged_x", {})
+    own_fields = {
+        name: each for own in topic.get("messages", {}).values() for name, each in own.items()
+    }
+    sends = [step for step in case.list_steps() if step.get("publish") == "merged_x"]
+    if not renamed or (own_fields and sends):
+        return {}
+    types = list(topic.pop("messages"))
+    topic["fields"] |= own_fields | {"kind_x": types}
+    topic["identity"][-1] = "kind_x"
+    for send in sends:
+        send["values"]["kind_x"] = send.pop("message")
+    for operation in case.list_operations():
+        if "subscribe" in operation and operation["subscribe"]["topic"] == "merged_x":
+            handled = operation["subscribe"].pop("messages")
+            cases = {handled: operation["steps"]} if isinstance(handled, str) else None
+            cases = cases or convert_to_list(operation["steps"])[0]["cases"]
+            operation["steps"] = {"match": "input.kind_x", "cases": cases, "else": []}
+    return renamed
+
+
+def merge_requests(case):
+    """Let one request with a field `kind_x` do what two of a service did, if nothing calls them."""
+    renamed, called = {}, {step.get("call") for step in case.list_steps()}
+    facts = (case.document.get("runtime") or {}).get("operations") or {}
+    for service_name, service in case.document["services"].items():
+        operations = service.get("operations", {})
+        names = [
+            name
+            for name, operation in operations.items()
+            if operation.keys() == {"request", "steps"} and f"{service_name}.{name}" not in called
+        ]
+        for name, other in itertools.combinations(names, 2):
+            first, second = (operations[each]["request"] for each in (name, other))
+            kept, removed = (f"{service_name}.{each}" for each in (name, other))
+            if _can_share_topic(first, second) and facts.get(kept) == facts.get(removed):
+                cases = {"one": operations[name]["steps"], "two": operations.pop(other)["steps"]}
+                operations[name] = {
+                    "request": {
+                        "fields": first["fields"] | second["fields"] | {"kind_x": list(cases)},
+                        "identity": [*convert_to_list(first["identity"]), "kind_x"],
+                    },
+                    "steps": {"match": "input.kind_x", "cases": cases},
+                }
+                facts.pop(removed, None)
+                renamed[removed] = kept
+                break
+    return renamed
+
+
+def add_finer_keys(case):
+    """Key each table that requests only insert into by a new field, and make its key an index."""
+    is_changed, called = False, {step.get("call") for step in case.list_steps()}
+    for table, _, steps in _iter_tables(case):
+        key = convert_to_list(table["key"])
+        owners = {
+            name: operation
+            for name, operation in case.map_operations().items()
+            if any(step is own for step in _list_steps(operation) for own in steps)
+        }
+        if (
+            table.get("initial") != "absent"
+            or not {"unique", "retention", "unique_indexes"}.isdisjoint(table)
+            or any("insert" not in step or step.get("on_conflict") == "update" for step in steps)
+            or any("request" not in each or name in called for name, each in owners.items())
+            or "for_each" in json.dumps(owners)
+        ):
+            continue
+        is_changed, table["unique_indexes"] = True, {"natural": key}
+        table["key"] = [f"part{index}_x" for index in range(len(key))]
+        table["columns"] = dict.fromkeys(key, "string") | (table.get("columns") or {})
+        for owner in owners.values():
+            owner["request"]["fields"]["receipt_x"] = "unique"
+        for step in steps:
+            values = dict(zip(key, convert_to_list(step["key"]), strict=True))
+            step["key"] = ["input.receipt_x"] * len(key)
+            step["values"] = values | (step.get("values") or {})
+    return is_changed

@@ -4,12 +4,14 @@ from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
+from retrycheck.checker.serial_losses import cover_serial_losses
 from retrycheck.checker.verdicts import join_proofs
 from retrycheck.lints.constructs.forms import WrittenForm
 from retrycheck.lints.constructs.index_entries import iter_row_first_forms
 from retrycheck.lints.constructs.last_deliveries import iter_last_delivery_forms
 from retrycheck.lints.constructs.message_types import iter_typed_forms
 from retrycheck.lints.constructs.waits import iter_waiting_forms
+from retrycheck.lints.losses.patterns import describe_loss_pattern
 from retrycheck.model.type_channels import format_type_suffixes, restore_edit, restore_fact_path
 from retrycheck.slices.normalization import normalize_slice
 from retrycheck.slices.results import LocalResult, create_unknown
@@ -28,7 +30,8 @@ def cover_written_forms(
     if result.verdict != "proven":
         return result
     for form in _iter_forms(slice_, result):
-        other = _check_form(form, check_alone if form.kinds else check_fully)
+        check = check_alone if form.kinds else check_fully
+        other = _check_form(form, _compare_serial_runs if form.is_serial else check)
         if other.verdict != "proven":
             return _describe_failure(form, other)
         paths = {restore_fact_path(fact.path) for fact in other.consumed_facts}
@@ -41,11 +44,18 @@ def _iter_forms(slice_: Slice, proof: LocalResult) -> Iterator[WrittenForm]:
     if slice_.goal.repeat_step is not None or slice_.goal.input_constraints:
         return
     if typed_forms := list(iter_typed_forms(slice_, proof.consumed_facts)):
-        yield from typed_forms  # The check of each includes its other forms.
-        return
+        yield from typed_forms
+        if not typed_forms[0].is_serial:
+            return  # The check of each has included its other forms.
     yield from iter_row_first_forms(slice_)
     yield from iter_last_delivery_forms(slice_)
     yield from iter_waiting_forms(slice_)
+
+
+def _compare_serial_runs(slice_: Slice) -> LocalResult:
+    if reason := describe_loss_pattern(slice_):
+        return create_unknown("unconfirmed", reason)
+    return cover_serial_losses(slice_, LocalResult("proven", "search", ""))
 
 
 def _check_form(form: WrittenForm, check: Check) -> LocalResult:

@@ -162,6 +162,16 @@ _DEFINITIONS = (
     _define_marker("share_group", "The facts of `kafka` hold only for a consumer group."),
     FactDefinition(
         "operations",
+        "source_retry",
+        "With `dead_letters`: no declared fact repeats the subscriber itself.",
+        ("undeclared",),
+        may_value=None,
+        must_value=None,
+        operation_kinds=(),
+        is_partial=True,
+    ),
+    FactDefinition(
+        "operations",
         "isolation_level",
         "Whether a Kafka consumer also gets the records of aborted transactions.",
         ("read_uncommitted", "read_committed"),

@@ -9,6 +9,7 @@ from collections.abc import Container, Mapping
 
 from msgspec.structs import replace
 
+from retrycheck.model.constructs.dead_letters import is_last_delivery
 from retrycheck.model.declarations import Operation, Service, Table
 from retrycheck.model.expressions import (
     Binding,
@@ -68,6 +69,15 @@ def has_history(operation: str, tables: Mapping[str, Table]) -> bool:
     """Tell whether the qualified `operation` is `durable`, which its plain form does not show."""
     suffix = f" in {operation.partition('.')[2]}"
     return any(name.endswith(suffix) and tables[name].role == "history" for name in tables)
+
+
+def is_durable(operation: Operation, tables: Mapping[str, Table]) -> bool:
+    """Tell whether `operation` has a history, and no inlined consumer, which can lack one."""
+    if not any(table.role == "history" for table in tables.values()):
+        return False
+    steps = list(iter_steps(operation.steps))
+    has_record = any(isinstance(s, Read) and tables[s.table].role == "history" for s in steps)
+    return has_record and not any(map(is_last_delivery, steps))
 
 
 class _PlainFormBuilder:
@@ -180,7 +190,12 @@ class _PlainFormBuilder:
         """The lowest rank is that of a key on which two different inputs can conflict."""
         parts = set(map(self._resolve, key))
         is_generated = any(isinstance(part, Fresh) for part in parts)
-        return is_generated, parts.issuperset(map(InputField, self._operation.input.identity))
+        message = self._operation.input
+        unique = (
+            InputField(name) for name, each in message.fields.items() if each.kind == "unique"
+        )
+        has_identity = parts.issuperset(map(InputField, message.identity))
+        return is_generated, has_identity or not parts.isdisjoint(unique)
 
     def _resolve(self, value: Expression) -> Expression:
         while value in self._values:

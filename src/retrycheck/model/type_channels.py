@@ -2,7 +2,8 @@
 
 The analyses take two subscribers of one topic for receivers of one message, and look for conflicts
 only between different operations. So they also run on this form. It keeps all step indexes, with an
-empty `let` in place of each step that the type excludes.
+empty `let` in place of each step that the type excludes. The *selector* is the field that holds the
+type: `message`, or a field of any topic or request that `mark_selector` has marked.
 """
 
 import re
@@ -10,7 +11,7 @@ from collections.abc import Container, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from retrycheck.model.declarations import MESSAGE_FIELD, Message, Operation
+from retrycheck.model.declarations import MESSAGE_FIELD, FieldType, Message, Operation
 from retrycheck.model.expressions import (
     Binary,
     Binding,
@@ -25,6 +26,7 @@ from retrycheck.model.expressions import (
 from retrycheck.model.lists import get_list_name
 from retrycheck.model.rewriting import map_blocks, map_expressions, map_operands
 from retrycheck.model.steps import (
+    Call,
     Fail,
     If,
     Let,
@@ -42,7 +44,6 @@ FILTER_NOTE = "`messages` does not list its type"
 # It encloses the type in a generated name. No declared name has an unprintable character.
 _DELIMITER = "\x1f"
 _TYPE_SUFFIX = re.compile(f"{_DELIMITER}([^{_DELIMITER}]*){_DELIMITER}")
-_MESSAGE = InputField(MESSAGE_FIELD)
 _NULL = Constant(None)
 
 
@@ -70,10 +71,24 @@ def restore_edit(edit: Edit) -> Edit:
     return replace(edit, text=format_type_suffixes(edit.text), path=path, step=step)
 
 
+def mark_selector(message: Message, field: str, values: tuple[str, ...]) -> Message:
+    selector = FieldType("list", values, message_types=values)
+    return replace(message, fields=message.fields | {field: selector})
+
+
 def list_message_types(message: Message) -> tuple[str, ...]:
-    """Return no type if `message` is not that of a topic with `messages`."""
-    field = message.fields.get(MESSAGE_FIELD)
-    return tuple(map(str, field.literals)) if field and field.message_types else ()
+    """Return no type if `message` has no selector."""
+    selector = _find_selector(message)
+    return tuple(map(str, message.fields[selector].literals)) if selector else ()
+
+
+def _find_selector(message: Message) -> str:
+    """Only in a topic with `messages` does another field have `message_types`."""
+    names = [name for name, field in message.fields.items() if field.message_types]
+    if MESSAGE_FIELD in names:
+        return MESSAGE_FIELD
+    fields = ((name, message.fields[name]) for name in names)
+    return next((name for name, field in fields if field.message_types == field.literals), "")
 
 
 def find_filtered_types(operation: Operation) -> set[str] | None:
@@ -96,21 +111,21 @@ def collect_partial_fields(operation: Operation) -> set[str]:
 
 
 def narrow_message(message: Message, message_type: str) -> Message:
-    """Return the fields and the identity of the messages of one type."""
-    identity = _remove_message_field(message.identity)
-    omitted = {MESSAGE_FIELD}.union(
+    """Return the messages of one type. They have the selector only if that is their identity."""
+    selector = _find_selector(message)
+    identity = tuple(name for name in message.identity if name != selector) or message.identity
+    omitted = {selector}.difference(identity) | {
         get_list_name(name)
         for name, field in message.fields.items()
         if field.message_types and message_type not in field.message_types
-    )
+    }
     fields = {
-        name: replace(field, message_types=())
+        name: FieldType("list", (message_type,))
+        if name == selector
+        else replace(field, message_types=())
         for name, field in message.fields.items()
         if get_list_name(name) not in omitted
     }
-    if MESSAGE_FIELD in identity:
-        field = message.fields[MESSAGE_FIELD]
-        fields[MESSAGE_FIELD] = replace(field, literals=(message_type,), message_types=())
     lists = {name: each for name, each in message.lists.items() if name not in omitted}
     return Message(fields, identity, lists)
 
@@ -124,43 +139,58 @@ def split_topics(topics: Mapping[str, Message]) -> dict[str, Message]:
     }
 
 
-def split_operation(operation: Operation, topics: Mapping[str, Message]) -> list[Operation]:
-    """Return a handler for each handled type, which publishes to the topics of `split_topics`."""
+def split_operation(
+    operation: Operation, topics: Mapping[str, Message], callees: Mapping[str, Message]
+) -> list[Operation]:
+    """Return a handler for each handled type, which sends to the channel of each type.
 
-    def convert_publish(step: Step) -> Step:
-        if not isinstance(step, Publish):
+    `topics` and `callees` have at least the messages with a selector, also that of `operation`.
+    """
+
+    def convert_send(step: Step) -> Step:
+        if not isinstance(step, Publish | Call):
             return step
-        message_type = getattr(step.values.get(MESSAGE_FIELD), "value", "")
-        if message_type not in list_message_types(topics[step.topic]):
+        member, messages = ("topic", topics) if isinstance(step, Publish) else ("target", callees)
+        if (message := messages.get(getattr(step, member))) is None:
             return step
-        fields = narrow_message(topics[step.topic], message_type).fields
+        message_type = getattr(step.values.get(_find_selector(message)), "value", "")
+        if message_type not in list_message_types(message):
+            return step
+        fields = narrow_message(message, message_type).fields
         values = {name: value for name, value in step.values.items() if name in fields}
-        return replace(step, topic=add_type_suffix(step.topic, message_type), values=values)
+        target = add_type_suffix(getattr(step, member), message_type)
+        return replace(step, values=values, **{member: target})
 
-    if (steps := map_steps(operation.steps, convert_publish)) != operation.steps:
-        operation = replace(operation, steps=steps)
-    if operation.topic is None or not (types := list_message_types(operation.input)):
-        return [operation]
-    handled = [name for name in types if name in (find_filtered_types(operation) or types)]
-    return [_build_handler(operation, name, len(handled) > 1) for name in handled]
+    marked = topics.get(operation.topic) if operation.topic else callees.get(operation.name)
+    handlers = [operation]
+    if marked is not None and (types := list_message_types(marked)):
+        selector = _find_selector(marked)
+        fields = operation.input.fields | {selector: marked.fields[selector]}
+        operation = replace(operation, input=replace(operation.input, fields=fields))
+        handled = [name for name in types if name in (find_filtered_types(operation) or types)]
+        handlers = [_build_handler(operation, name, len(handled) > 1) for name in handled]
+    converted = ((each, map_steps(each.steps, convert_send)) for each in handlers)
+    return [
+        each if steps == each.steps else replace(each, steps=steps) for each, steps in converted
+    ]
 
 
 def get_message_type(handler: Operation) -> str:
     """Return the type for which `split_operation` has built `handler`, if it has."""
-    return match[1] if (match := _TYPE_SUFFIX.search(handler.topic or "")) else ""
+    return match[1] if (match := _TYPE_SUFFIX.search(handler.topic or handler.name)) else ""
 
 
-def specialize_expression(handler: Operation, value: Expression) -> Expression:
-    """Convert `value`, an expression of the operation from which `handler` was built."""
-    known = {_MESSAGE: Constant(get_message_type(handler))}
+def specialize_expression(handler: Operation, message: Message, value: Expression) -> Expression:
+    """Convert `value`, an expression of the receiver of `message` that `handler` was built from."""
+    selector: Expression = InputField(_find_selector(message))
+    value = _fold_constants(value, {selector: Constant(get_message_type(handler))})
     defined = {name for step in iter_steps(handler.steps) for name in list_bound_names(step)}
-    return _remove_undefined(_fold_constants(value, dict(known.items())), handler.input, defined)
+    return _remove_undefined(value, handler.input, defined)
 
 
-def narrow_key(key: tuple[str, ...], message: Message) -> tuple[str, ...] | None:
-    """Return `key` for the one type of `message`, or `None` if that lacks one of its fields."""
-    key = tuple(name for name in key if name != MESSAGE_FIELD or name in message.fields)
-    return key if key and message.fields.keys() >= set(key) else None
+def narrow_key(key: tuple[str, ...], message: Message) -> tuple[str, ...]:
+    """Return the fields of `key` that the one type of `message` has."""
+    return tuple(name for name in key if name in message.fields)
 
 
 def narrow_fact(value: FactValue, message: Message) -> FactValue | None:
@@ -169,14 +199,11 @@ def narrow_fact(value: FactValue, message: Message) -> FactValue | None:
     return KeyFields(key) if (key := narrow_key(value.key, message)) else None
 
 
-def _remove_message_field(key: tuple[str, ...]) -> tuple[str, ...]:
-    return tuple(name for name in key if name != MESSAGE_FIELD) or key
-
-
 def _build_handler(operation: Operation, message_type: str, is_renamed: bool) -> Operation:
-    topic = add_type_suffix(operation.topic or "", message_type)
+    channel = add_type_suffix(operation.topic or operation.name, message_type)
+    selector = _find_selector(operation.input)
     message = narrow_message(operation.input, message_type)
-    steps = _specialize_block(operation.steps, {_MESSAGE: Constant(message_type)})
+    steps = _specialize_block(operation.steps, {InputField(selector): Constant(message_type)})
     kept = list(iter_steps(steps))
     defined = {name for step in kept for name in list_bound_names(step)}
 
@@ -187,14 +214,15 @@ def _build_handler(operation: Operation, message_type: str, is_renamed: bool) ->
         return step if remaining == undone else replace(step, compensates=remaining)
 
     steps = map_steps(steps, remove_references)
-    if MESSAGE_FIELD not in operation.input.identity:
-        message = _separate_identity(message, kept, topic)
+    if selector not in operation.input.identity:
+        message = _separate_identity(message, kept, channel)
     requirements = {
         name: replace(requirement, key=key)
         for name, requirement in operation.requirements.items()
         if (key := narrow_key(requirement.key, message))
     }
     name = add_type_suffix(operation.name, message_type) if is_renamed else operation.name
+    topic = operation.topic and channel
     return replace(
         operation, name=name, topic=topic, input=message, steps=steps, requirements=requirements
     )

@@ -373,7 +373,7 @@ class Planner:
         view, profile = create_view(plan.derived, reads), plan.index.profiles[name]
         hazards = collect_hazards(view, profile, derivation.queries)
         if plan.typed is not None:
-            hazards = merge_hazards((*hazards, *plan.typed.hazards[name]))
+            hazards = merge_hazards((*hazards, *plan.typed.hazards.get(name, ())))
         plan.services[name] = self._get_service_plan(plan, name, context, hazards)
         plan.derivations[name] = derivation._replace(context_reads=reads)
         plan.settling_ids[name] = {each for hazard in hazards for each in hazard.obligations}

@@ -26,6 +26,7 @@ from retrycheck.model.expressions import (
     RowColumn,
 )
 from retrycheck.model.steps import Call, Delete, If, Insert, PrefixRead, Read, Return, Update, Write
+from retrycheck.premises.construct_approximations import iter_construct_approximations
 from retrycheck.premises.input_approximations import iter_input_approximations
 from retrycheck.premises.work_approximations import iter_work_approximations
 from retrycheck.relations.collisions import ProviderKey
@@ -68,6 +69,7 @@ def iter_approximations(
     yield from _iter_shared_keys(profile, name)
     yield from iter_input_approximations(relations, profile, name)
     yield from iter_work_approximations(relations, profile, name)
+    yield from iter_construct_approximations(relations, profile, name)
     channel, service = footprint.input_channel, profile.service.name
     if (
         channel.is_topic

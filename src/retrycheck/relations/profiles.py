@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from retrycheck.analysis.cell_accesses import AccessAnalysis
 from retrycheck.analysis.continuations import find_continuations
 from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.expansions import shorten_products
 from retrycheck.analysis.footprints import (
     Channel,
     Column,
@@ -81,7 +82,8 @@ class ServiceProfile:
 
     @functools.cached_property
     def _other_normal_profile(self) -> "ServiceProfile | None":
-        if (service := normalize_service(build_plain_service(self.service))) is self.service:
+        service = normalize_service(shorten_products(build_plain_service(self.service)))
+        if service is self.service:
             return None
         profile = ServiceProfile(service)
         profile._other_normal_profile = None

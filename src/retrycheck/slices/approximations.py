@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from retrycheck.schema.edits import Edit
 from retrycheck.schema.traces import Event, Segment
 from retrycheck.schema.values import Value
+from retrycheck.slices import construct_traces as traces
 
 _TABLE_EVENTS = ("read", "insert", "update", "delete")
 _SEND_EVENTS = ("call", "publish", "outbox")
@@ -43,6 +44,12 @@ class SliceApproximation(Value, frozen=True, order=True):
     | `reports_call` | an external | a peer that records its call for a message from outside |
     | `reacts_to_miss` | a table | a target that `operation` sends to if its write misses |
     | `undoes_work` | the target of a compensation | |
+    | `resumes_source` | a topic with dead letters | `fields`, the indexes of their consumer |
+    | `repeats_source` | the same, if nothing retries its messages | the same |
+    | `replaces_row` | a table, whose row one transaction deletes and inserts | |
+    | `repeats_offset` | the input topic, to which only Kafka transactions publish | |
+    | `records_key` | an external, whose key a workflow reads from a generated column | its table |
+    | `awaits_signal` | the table of a signal | the workflow that waits for it |
     """
 
     operation: str
@@ -64,6 +71,12 @@ class SliceApproximation(Value, frozen=True, order=True):
         "reports_call",
         "reacts_to_miss",
         "undoes_work",
+        "resumes_source",
+        "repeats_source",
+        "replaces_row",
+        "repeats_offset",
+        "awaits_signal",
+        "records_key",
     ]
     target: str
     subject: str = ""
@@ -193,6 +206,43 @@ def _explain_approximation(approximation: SliceApproximation, segment: Segment) 
                 return (
                     f"But no work is missing there, and the step on {target} undoes what was "
                     "done. If that ending is intended, return with `abandoned` after it."
+                )
+        case "resumes_source":
+            if traces.settles_by_source(segment, approximation.operation, approximation.fields):
+                return (
+                    "But the consumer of the dead letter would get it again, until it returns. If "
+                    "it gives the work up, let it return `abandoned`."
+                )
+        case "repeats_source":
+            if traces.repeats_source(segment, approximation.operation, approximation.fields):
+                return (
+                    f"But no declared fact repeats a message of {target}, and only its dead letter "
+                    "is delivered again. Make the steps idempotent, or `accept` this finding."
+                )
+        case "replaces_row":
+            if traces.has_empty_commit(segment, target):
+                return (
+                    f"But that commit leaves the row of {target} as it is. Model the `delete` and "
+                    "the `insert` as one `insert` with `on_conflict: update`."
+                )
+        case "repeats_offset":
+            if traces.commits_twice(segment):
+                return (
+                    f"But that needs a second record in {target}, to which only transactions "
+                    "publish, and no check follows them. Send an identity that a repeat keeps."
+                )
+        case "records_key":
+            is_initial = not any(event.target == subject and event.changes for event in events)
+            if (code, blamed) == ("key-collision", target) and is_initial:
+                return (
+                    f"But that needs one key in two initial rows of {subject}, which only "
+                    "`fresh()` writes. Take the key from a `let`, which the history records."
+                )
+        case "awaits_signal":
+            if traces.needs_pause_at_wait(segment, approximation.operation, target, subject):
+                return (
+                    f"But no check lets another input run while {subject} waits. Send the signal "
+                    "without testing what the workflow has written."
                 )
         case _:
             assert_never(approximation.kind)

@@ -70,7 +70,7 @@ _TEXTS: dict[AssumptionCode, str] = {
     "answers to another",
     "isolated-attempts": "attempts share no memory and no database connection",
     "kept-history": "the engine of a `durable` operation runs one workflow for each identity, "
-    "never starts it again, and keeps its history while a duplicate can arrive",
+    "runs it to its end, never starts it again, and keeps its history while a duplicate can arrive",
     "kept-keys": "providers without `retention` keep each key while a duplicate can arrive",
     "kept-rows": "tables without `retention` keep each row until a step deletes it",
     "kept-signals": "a signal that precedes its workflow starts it, or fails the attempt that "

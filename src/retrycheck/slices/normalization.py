@@ -38,9 +38,10 @@ from retrycheck.model.expressions import (
     iter_subexpressions,
 )
 from retrycheck.model.plain_forms import remove_history
-from retrycheck.model.rewriting import map_expressions
+from retrycheck.model.rewriting import expand_steps, map_expressions
 from retrycheck.model.steps import (
     BLOCK_MEMBERS,
+    Fail,
     If,
     Let,
     Lock,
@@ -115,12 +116,31 @@ def _intern_operation(operation: Operation) -> tuple[Operation, Footprint]:
 
 @memoize_by_identity(256)
 def _normalize_operation(operation: Operation) -> Operation:
-    steps, poll = _normalize_steps(operation.steps), operation.poll
+    steps, poll = _normalize_steps(_remove_default_handlers(operation.steps)), operation.poll
     if poll is not None:
         conditions = (c and _normalize_expression(c, {}) for c in (poll.where, poll.abandoned))
         poll = Poll(poll.table, *conditions)
     is_unchanged = steps is operation.steps and poll == operation.poll
     return operation if is_unchanged else replace(operation, poll=poll, steps=steps)
+
+
+def _remove_default_handlers(steps: tuple[Step, ...]) -> tuple[Step, ...]:
+    """An error or a timeout fails the attempt anyway. An empty `let` keeps the handler's index."""
+
+    def find_default_handler(step: Step) -> str | None:
+        for name in ("on_error", "on_timeout"):
+            match getattr(step, name, None):
+                case [Fail(abandoned=False)]:
+                    return name
+        return None
+
+    def expand_step(step: Step) -> tuple[Step, ...]:
+        if (name := find_default_handler(step)) is None:
+            return (step,)
+        return replace(step, **{name: None}), Let(getattr(step, name)[0].index, ())
+
+    has_handler = any(map(find_default_handler, iter_steps(steps)))
+    return expand_steps(steps, expand_step) if has_handler else steps
 
 
 def _normalize_steps(steps: tuple[Step, ...]) -> tuple[Step, ...]:

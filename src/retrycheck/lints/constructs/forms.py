@@ -14,12 +14,14 @@ from retrycheck.slices.slices import Slice
 class WrittenForm(NamedTuple):
     """`reason_template` has `{}` for the text of a violation. Only the findings of `kinds` count.
 
-    Without `kinds`, `slice` must pass every check that the slice of a model must.
+    Without `kinds`, `slice` must pass every check that the slice of a model must. With `is_serial`,
+    only the comparisons of its serial runs count.
     """
 
     slice: Slice
     reason_template: str
     kinds: tuple[str, ...] = ()
+    is_serial: bool = False
 
 
 def replace_steps(operation: Operation, steps: Iterable[Step]) -> Operation:

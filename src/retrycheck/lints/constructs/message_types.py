@@ -1,16 +1,19 @@
-"""The slices that a check would have if each type of message were a topic of its own."""
+"""The slices that a check would have if each type of input had a channel of its own."""
 
 from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from retrycheck.analysis.continuations import find_continuations
+from retrycheck.analysis.data_flows import get_data_flow
 from retrycheck.analysis.footprints import compute_footprint
+from retrycheck.analysis.selectors import find_selector
 from retrycheck.lints.constructs.forms import WrittenForm
 from retrycheck.model.declarations import Message, Operation
 from retrycheck.model.type_channels import (
     get_message_type,
     list_message_types,
+    mark_selector,
     narrow_fact,
     narrow_key,
     remove_type_suffixes,
@@ -33,26 +36,43 @@ _PROPERTIES = (
 
 
 def iter_typed_forms(slice_: Slice, consumed_facts: Sequence[Fact]) -> Iterator[WrittenForm]:
-    """No form keeps the order between two types, so a proof that consumes an order has none."""
+    """No form keeps the order between two types, so only its serial runs count if a proof does."""
     operations, goal = (slice_.operation, *slice_.peers), slice_.goal
-    topics = {each.topic for each in operations if list_message_types(each.input)}
+    if goal.property not in _PROPERTIES or get_message_type(slice_.operation):
+        return
+    topics = {o.topic: o.input for o in operations if o.topic and list_message_types(o.input)}
+    requests: dict[str, Message] = {}
+    if selector := find_selector(slice_.operation, get_data_flow(slice_.operation)):
+        message, topic = mark_selector(slice_.operation.input, *selector), slice_.operation.topic
+        topics, requests = (
+            (topics | {topic: message}, {}) if topic else (topics, {goal.operation: message})
+        )
+    if not (topics or requests):
+        return
+    # A slice has only what its callers see of a callee, so no call is split.
+    handlers = {
+        each.name: split_operation(each, topics, requests if each is slice_.operation else {})
+        for each in operations
+    }
     ordered = {
         f.path[1] for f in consumed_facts if (f.path[0], f.path[2]) == ("topics", "ordering")
     }
-    if not topics or goal.property not in _PROPERTIES:
-        return
-    handlers = {each.name: split_operation(each, slice_.topics) for each in operations}
-    if any(each.topic in ordered and len(handlers[each.name]) > 1 for each in operations):
-        return
+    is_serial = any(each.topic in ordered and len(handlers[each.name]) > 1 for each in operations)
     members = [handler for group in handlers.values() for handler in group]
+    callees = slice_.callees | {
+        each.name: slice_.callees[goal.operation]
+        for each in handlers[goal.operation]
+        if goal.operation in slice_.callees
+    }
+    source = replace(slice_, topics=slice_.topics | split_topics(topics), callees=callees)
     for handler in handlers[goal.operation]:
         if key := narrow_key(goal.key, handler.input):
             joined = tuple(sorted(each.name for name in goal.joined for each in handlers[name]))
             own_goal = replace(goal, operation=handler.name, key=key, joined=joined)
-            form = _build_slice(replace(slice_, goal=own_goal, operation=handler), members)
+            form = _build_slice(replace(source, goal=own_goal, operation=handler), members)
             subject = get_message_type(handler)
-            prefix = f"With a `{subject}` message" if subject else "With messages of several types"
-            yield WrittenForm(form, prefix + ", this may happen: {}.")
+            prefix = f"With an input of the type `{subject}`" if subject else "With several types"
+            yield WrittenForm(form, prefix + ", this may happen: {}.", is_serial=is_serial)
 
 
 def _build_slice(source: Slice, members: list[Operation]) -> Slice:
@@ -73,7 +93,6 @@ def _build_slice(source: Slice, members: list[Operation]) -> Slice:
     tables = frozenset[str]().union(*(each.accessed_tables for each in footprints))
     externals = set[str]().union(*(each.externals for each in footprints))
     sent = {channel for each in footprints for channel in each.sends}
-    topics = source.topics | split_topics(source.topics)
     inputs = {each.topic: each.input for each in operations if each.topic}
     omitted = (compute_footprint(each) for each in members if each not in operations)
     foreign = set(source.foreign_written_tables).union(*(each.written_tables for each in omitted))
@@ -85,7 +104,9 @@ def _build_slice(source: Slice, members: list[Operation]) -> Slice:
         tables={name: table for name, table in source.tables.items() if name in tables},
         externals={name: each for name, each in source.externals.items() if name in externals},
         callees={c.name: source.callees[c.name] for c in sorted(sent) if not c.is_topic},
-        topics={c.name: inputs.get(c.name) or topics[c.name] for c in sorted(sent) if c.is_topic},
+        topics={
+            c.name: inputs.get(c.name) or source.topics[c.name] for c in sorted(sent) if c.is_topic
+        },
         topic_sources={n: source.topic_sources[remove_type_suffixes(n)] for n in sorted(inputs)},
         foreign_written_tables=tuple(sorted(foreign & tables)),
         facts=sort_facts(each for fact in source.facts for each in _iter_copies(fact, subjects)),

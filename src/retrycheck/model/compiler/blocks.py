@@ -90,6 +90,7 @@ class BlockCompiler:
 
     A lowering can add steps in any order, so an operation with `generated_steps` is numbered again.
     `indexed_steps` has the `index` of statements, and `wait_steps` the steps of each `wait`.
+    `timeouts` has the seconds of the timers among those.
     `consumers` has the operations that are inlined for dead letters, and whether each settles one.
     `abandoned_at` is the `dead_letters` that has no consumer to inline.
     """
@@ -120,6 +121,7 @@ class BlockCompiler:
         self.generated_tables: dict[str, tuple[Table, Location]] = {}
         self.indexed_steps: dict[int, str] = {}
         self.wait_steps: set[int] = set()
+        self.timeouts: dict[int, int] = {}
         self.consumers: dict[str, bool] = {}
         self.abandoned_at: Node | None = None
         self._prelude: dict[str, tuple[Step, str]] = {}

@@ -68,6 +68,7 @@ class CompiledService(Value, frozen=True):
     `owner` and `tier` are empty if absent, and no digest covers them. `index_sizes` has the
     sorted column counts of the `unique_indexes` of each table that has any, by unqualified name.
     `dead_letter_topics` has the topics of the consumers that are part of each operation.
+    `wait_seconds` has the longest time that the timers of a workflow can take, if it has any.
     """
 
     cache_key: bytes
@@ -83,6 +84,7 @@ class CompiledService(Value, frozen=True):
     tier: str = ""
     index_sizes: dict[str, tuple[int, ...]] = {}
     dead_letter_topics: dict[str, tuple[str, ...]] = {}
+    wait_seconds: dict[str, int] = {}
 
 
 class _Body(NamedTuple):
@@ -202,6 +204,7 @@ def compile_service(
             for key, names in consumers.items()
             if names
         },
+        {key: seconds for key, item in declared.items() if (seconds := item.compiled.wait_seconds)},
     )
 
 

@@ -59,6 +59,7 @@ class CompiledSteps(NamedTuple):
     generated_tables: Mapping[str, tuple[Table, Location]] = {}
     consumers: Mapping[str, bool] = {}
     has_derived_values: bool = False
+    wait_seconds: int = 0
 
 
 class DraftSteps(NamedTuple):
@@ -109,6 +110,7 @@ def finish_steps(draft: DraftSteps, layouts: Mapping[str, IndexLayout]) -> Compi
         blocks.generated_tables,
         blocks.consumers,
         blocks.scope.has_derived_values,
+        workflows.sum_timeouts(draft.steps, blocks.timeouts) if blocks.timeouts else 0,
     )
 
 

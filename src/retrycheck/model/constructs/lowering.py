@@ -7,7 +7,12 @@ from retrycheck.model.compiler.services import CompiledService
 from retrycheck.model.constructs import widening
 from retrycheck.model.constructs.derived_layouts import Layout, solve_layouts
 from retrycheck.model.constructs.derived_slots import Slot
-from retrycheck.model.constructs.runtime_facts import NO_FACT_LOWERING, Facts, lower_facts
+from retrycheck.model.constructs.runtime_facts import (
+    NO_FACT_LOWERING,
+    Facts,
+    extend_windows,
+    lower_facts,
+)
 from retrycheck.model.declarations import Message, Service
 from retrycheck.model.intent import Intent
 from retrycheck.model.linking.linker import LinkState
@@ -41,7 +46,8 @@ class ModelLowering:
         )
         lowerings = map(operator.attrgetter("fact_lowering"), compiled.values())
         if needed := [lowering for lowering in lowerings if lowering != NO_FACT_LOWERING]:
-            model = model._replace(facts=lower_facts(model.facts, needed))
+            waits = {n: s for each in compiled.values() for n, s in each.wait_seconds.items()}
+            model = model._replace(facts=extend_windows(lower_facts(model.facts, needed), waits))
         if roots := [name for name, service in compiled.items() if service.has_derived_values]:
             model = self._widen_model(model, *solve_layouts(state, roots))
         if model is not linked and (last := self._last) is not None:

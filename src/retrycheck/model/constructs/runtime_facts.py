@@ -4,6 +4,7 @@
 |---|---|
 | `batch` | A failure sends the earlier messages of the batch again, although they have returned. |
 | `durable` | An activity's result outlives its attempt, and other inputs run before the next one. |
+| `wait` | Its `timeout` can exceed the `retry_window`. |
 | `durable`, `transactional` | The engine or an abort repeats steps, whatever the broker does. |
 | `dead_letters` | The inlined consumer has a delivery, members and a retry window of its own. |
 """
@@ -78,12 +79,25 @@ def lower_facts(declared: Facts, lowerings: Iterable[FactLowering]) -> Facts:
         for name in lowering.workflows:
             _remove_exclusion(facts, name)
         for name, consumers in lowering.consumers.items():
+            if not resolve_delivery(facts, name, "must").retry:
+                facts["operations", name, "source_retry"] = "undeclared"
             for consumer, is_settling in consumers.items():
                 _add_consumer(facts, name, consumer, is_settling)
         for name in lowering.merged:
             for attribute in _ATTRIBUTES:
                 facts.pop(("operations", name, attribute), None)
     return facts
+
+
+def extend_windows(facts: Facts, wait_seconds: Mapping[str, int]) -> Facts:
+    """A workflow whose `retry_window` does not cover its timers has that window after them."""
+    windows = {
+        path: window + seconds
+        for name, seconds in wait_seconds.items()
+        if isinstance(window := facts.get(path := ("operations", name, "retry_window")), int)
+        if window <= seconds
+    }
+    return facts | windows if windows else facts
 
 
 def _remove_exclusion(facts: Facts, name: str) -> None:

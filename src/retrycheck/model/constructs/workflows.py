@@ -6,6 +6,7 @@ out can still run. The engine discards the result of such an activity, so its at
 """
 
 from collections import Counter
+from collections.abc import Mapping
 
 from retrycheck.model.compiler.arguments import Entries
 from retrycheck.model.compiler.blocks import Block, BlockCompiler
@@ -41,6 +42,7 @@ from retrycheck.model.steps import (
     Read,
     Return,
     Step,
+    get_blocks,
     get_expressions,
     get_step_target,
     iter_steps,
@@ -75,9 +77,9 @@ def compile_wait(blocks: BlockCompiler, index: int, entries: Entries) -> list[St
     read = Read(blocks.add_generated_step(location), table, key, binding=row, bookkeeping=True)
     steps: list[Step] = [read]
     if "timeout" in entries:
-        reader.read_duration(entries["timeout"])
         values: dict[str, Expression] = {ARRIVAL_COLUMN: Constant(False)}
         timer_index = blocks.add_generated_step(location)
+        blocks.timeouts[timer_index] = reader.read_duration(entries["timeout"])
         steps.insert(0, Insert(timer_index, table, key, values, "ignore", bookkeeping=True))
     else:
         retry = Fail(blocks.add_generated_step(location), WAITING_REASON + name)
@@ -140,6 +142,15 @@ def check_signals(context: ServiceContext, inputs: dict[str, Message | None]) ->
             text = f"the `key` of a signal must be the identity of `{target}`"
             hint = f"give a value of the same type for each of: {', '.join(message.identity)}"
             context.reader.report(entries["key"], "key-arity", text, hint)
+
+
+def sum_timeouts(steps: Block, timeouts: Mapping[int, int]) -> int:
+    """Return the largest sum of `timeouts`, which is by step index, on a path through `steps`."""
+    return sum(
+        timeouts.get(step.index, 0)
+        + max((sum_timeouts(block, timeouts) for block in get_blocks(step)), default=0)
+        for step in steps
+    )
 
 
 def record_activities(blocks: BlockCompiler, steps: Block) -> Block:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from retrycheck.analysis.call_graphs import map_callers
 from retrycheck.model.declarations import Operation
 from retrycheck.model.facts import resolve_delivery, resolve_fact
+from retrycheck.model.plain_forms import is_durable
 from retrycheck.model.type_channels import remove_type_suffixes
 from retrycheck.schema.facts import FactPath, FactValue, KeyFields
 from retrycheck.schema.traces import ScenarioInput, Semantics
@@ -178,7 +179,10 @@ def _resolve_transitions(
         or (semantics == "may" and sources.has_direct_publisher)
         or (is_checked and slice_.goal.property == "absorbs_duplicates")
     )
+    # A workflow can be dropped only before its start, and is then like one that was never sent.
+    ignores_early_drop = (is_checked and level == "atomic") or (is_request and level is None)
     can_drop = delivery.drop and not is_resumed
+    can_drop = can_drop and not (ignores_early_drop and is_durable(operation, slice_.tables))
     can_redeliver_settled = delivery.redeliver_settled or has_copies
     transitions = Transitions(
         can_retry=delivery.retry or is_request or is_resumed,

@@ -6,6 +6,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import asdict, replace
 
+from retrycheck.analysis.expansions import map_short_products
 from retrycheck.analysis.partial_bindings import collect_partial_bindings
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
@@ -59,8 +60,12 @@ def substitute_variables(node: Any, values: Valuation) -> Any:
 
 
 def simplify_expression(operation: Operation, value: Expression, known: Valuation) -> Expression:
-    """Substitute `known` and the aliases of `operation`, and fold the logic and the equalities."""
-    resolved = resolve_aliases(operation, value)
+    """Substitute `known` and the aliases of `operation`, and fold the logic and the equalities.
+
+    A large product gets its short form, so the result may be compared, but not executed.
+    """
+    products = map_short_products(operation.steps) if isinstance(value, Binding) else {}
+    resolved = products.get(getattr(value, "name", "")) or resolve_aliases(operation, value)
     if resolved is not value and not _can_be_unset(operation, value, resolved):
         value = resolved
     if isinstance(value, Unary):

@@ -8,8 +8,9 @@ two inputs work for one polled row or message. The class is that of the `idempot
 from typing import NamedTuple
 
 from retrycheck.analysis.key_patterns import KeyAnalysis, relate_keys
+from retrycheck.model.constructs.dead_letters import is_last_delivery
 from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import Binding, BindingMember, Expression
+from retrycheck.model.expressions import Binding, BindingMember, Expression, iter_nodes
 from retrycheck.model.steps import Call, Let, Read, Step, iter_steps, map_iterations
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.identity_memo import memoize_by_identity
@@ -58,12 +59,24 @@ def relate_calls(slice_: Slice) -> dict[CallPair, KeyRelation]:
     analysis = KeyAnalysis(operations, slice_.tables)
     iterations = map_iterations(slice_.operation.steps)
     calls = [(each, call) for each in operations for call in list_keyed_calls(slice_, each)]
+    last_deliveries = filter(is_last_delivery, iter_steps(slice_.operation.steps))
+    consumer_steps = {step.index for step in iter_steps(tuple(last_deliveries))}
+
+    def is_consumers_repeat(*pair: Call) -> bool:
+        """The consumer of a dead letter can make the call of its source, as a retry does."""
+        if sum(call.index in consumer_steps for call in pair) != 1:
+            return False
+        first, second = ((list(c.values), _describe_arguments(slice_.operation, c)) for c in pair)
+        return first == second
+
     relations = {}
     for own in list_keyed_calls(slice_, slice_.operation):
         for operation, other in calls:
             is_lossy = own.required or own.values or other.values
             is_comparable = own.target == other.target and len(own.key) == len(other.key)
             if own.bookkeeping or not is_comparable or not is_lossy:
+                continue
+            if operation is slice_.operation and is_consumers_repeat(own, other):
                 continue
             relation = relate_keys(
                 analysis.describe_key(slice_.operation, own.key),
@@ -76,6 +89,18 @@ def relate_calls(slice_: Slice) -> dict[CallPair, KeyRelation]:
                 and iterations.get(own.index) != iterations.get(other.index),
             )
     return relations
+
+
+def _describe_arguments(operation: Operation, call: Call) -> list[object]:
+    """Return the key and the values of `call`, with the table and key of each row that they use."""
+    reads = {s.binding: s for s in iter_steps(operation.steps) if isinstance(s, Read)}
+
+    def describe_node(node: Expression) -> object:
+        if isinstance(node, BindingMember) and (read := reads.get(node.binding)):
+            return read.table, node.member, list(map(describe_node, iter_nodes(read.key)))
+        return getattr(node, "operator", node)
+
+    return list(map(describe_node, iter_nodes((*call.key, *call.values.values()))))
 
 
 def resolve_aliases(operation: Operation, expression: Expression) -> Expression:

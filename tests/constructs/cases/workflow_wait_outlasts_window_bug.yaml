@@ -1,0 +1,19 @@
+# expect psp/once_per: not_proven
+# expect billing.charge/idempotency: not_proven
+# The second call follows a wait of 7 days, and the provider keeps a key for 24 hours.
+externals:
+  psp: {idempotency: by_key, once_per: order_id, retention: 24h}
+services:
+  billing:
+    operations:
+      charge:
+        request: {fields: {order_id: string}, identity: order_id}
+        durable: true
+        steps:
+          - {call: psp, key: input.order_id}
+          - {wait: confirmed, timeout: 7d, as: is_confirmed}
+          - {if: not is_confirmed, then: {call: psp, key: input.order_id}}
+      confirm:
+        request: {fields: {order_id: string}, identity: order_id}
+        steps: {signal: charge, name: confirmed, key: input.order_id}
+runtime: {operations: {billing.charge: {retry_window: 1h}}}
