@@ -16,7 +16,7 @@
 The variables are the outcome of a call, the presence of a row, a column or field with listed values, and the order of two values. The Boolean of a write is a formula over these, so a `where`, a read with an `if`, and a failing insert give the same variables.
 
 From a diagram follow the values of each variable that exclude or restrict the step. For an outcome, a row or a version, these must stay. Any other test is a business condition: its column or field must still be tested, or be replaced by a newly tested one.
-The edit is walked twice. The second walk adds what no step spells out, such as that an update needs its row. Only the edit gets that credit: otherwise each update that becomes an upsert would lose a guard.
+The edit is walked twice. The second walk adds what no step spells out, such as that an update needs its row. Only the edit gets that credit for the tests of other rows. Whether a write needs or excludes its own row is compared between the second walks.
 A `fail` is treated as the guard of the acknowledgement, which reuses the same comparison.
 
 The result is stored with the rollout, because only that check has both models. A repair is recognized in the comparison of the reports: a loss names its targets, and passes only if the edit resolves a finding of the service on one of them. Deleting the last step on a target is never a repair.
@@ -27,14 +27,18 @@ Of the safe edits in `tests/rollout/edits`, four now need a review, as intended:
 A further 1,000 mutants of 191 proven models, with another seed, left 372 proven. The first version passed 48 of them, which its author read (model-labelled).
 Nine were deleted work or a lost protection, and led to the rules below. Of 107 faulty mutants that were put behind a known finding on their target and decided within the time limit, none passed.
 
+A tester who had not written the rules then read the survivors of another seed, and found real faults among 5 of the first 40. With hand-written pairs, that gave 18 wrong passes.
+All 18 now fail the gate, and no further repair in `tests/cases` does. Those rules were written for these pairs, so they are no measure of what is left.
+
 **Wrong guesses.**
 
 - A deleted step passed if another route did its work with the same key, as in the last step of a safe order. Three mutants deleted real work that way, because the other route had other values or a condition. The exemption is gone.
 - A `bookkeeping` write could always be deleted. Two mutants so lost a stored result that a later step read.
 - A `where` and a read with an `if` were equal in both directions, a row lock was known by its table alone, and an update could move before the insert of its row.
-
+- The first iteration stood for a loop, so a `return` at its end lost nothing. An upsert could replace any write. The test of one row stood for that of another in the same table.
+- A repair excused every loss on its target, even if a declared fact had resolved the finding, or the lost test was that of a balance.
 - Steps with equal keys and values were to be merged into one piece of work. Deleting one of two branches then looks like a narrower condition, so a merge must imply the old condition.
 - Each earlier call's success was to be a guard. Every swap of two steps would then be a weakening, although the search checks those.
 - The outcome of a provider and that of the operation which now calls it were unrelated, so moving a charge behind a callee lost a guard. Paired steps now pair their outcomes.
 
-**Limits.** A negated test of an input field or of a sum is a changed business condition, and passes. So does another value in a write. An operation with over 300 variables fails closed.
+**Limits.** A negated test of an input field or of a sum is a changed business condition, and passes. So does another value in a write, unless it is a literal that an outcome chose. An operation with over 300 variables fails closed.

@@ -95,7 +95,9 @@ def test_renames_pass(seed, kinds):
     keys = [*report.digests, *(key for item in report.services.values() for key in item.digests)]
     keys += (f"service {name}" for name in report.services)
     names = {key.split()[1].rpartition(".")[2] for key in keys if key.split()[0] in kinds}
-    pattern = re.compile(rf"\b({'|'.join(sorted(names))})\b".encode())
+    # An operation stores its name as a literal, and a change of that is an edit of its steps.
+    not_literal = r"(?<!key: )(?<!key: \[)(?<!entry_type: )" * ("operation" in kinds)
+    pattern = re.compile(rf"{not_literal}\b({'|'.join(sorted(names))})\b".encode())
     report_json = render_files(
         {n: pattern.sub(rb"new_\1", text) for n, text in company.files.items()}
     )

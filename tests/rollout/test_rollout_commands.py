@@ -19,8 +19,8 @@ CASES = Path(__file__).with_name("cases")
 CHANGED_KEY = CASES / "02_provider_key_uses_other_field"
 MOVED_WORK = CASES / "38_call_moves_to_existing_subscriber"
 FIX = CASES / "08_increment_gets_inbox"
-# It is safe to deploy, and fails only as a weakening.
-DELETED_WORK = CASES / "32_step_removed"
+# They are safe to deploy, and fail only as weakenings.
+DELETED_WORK = CASES / "32_step_removed", CASES / "40_copied_call_removed_from_publisher"
 ARGUMENTS = ("edit.yaml", "--base=base.yaml")
 
 
@@ -60,7 +60,7 @@ def test_check_and_submit_give_the_expected_result_in_every_format(
         r"\d", Path("edit.yaml").read_text().split("\n")[0]
     )
     failed_ids = [change_id for change_id, _ in list_rollout_changes(checked)]
-    assert bool(failed_ids) == (bool(checked.returncode) and directory != DELETED_WORK)
+    assert bool(failed_ids) == (bool(checked.returncode) and directory not in DELETED_WORK)
     # Every format of `check` renders the reports of one run.
     check_models, reports = runs.check_models, []
 

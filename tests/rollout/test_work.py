@@ -9,7 +9,13 @@ from tests.support.models import load_text
 TEMPLATE = """
 topics:
   orders:
-    fields: {id: string, account: string, amount: int, is_vip: bool, version: sequence}
+    fields:
+      id: string
+      account: string
+      amount: int
+      is_vip: bool
+      version: sequence
+      items: {list_of: {id: unique, is_ok: bool}}
     identity: id
   paid: {fields: {id: string, state: string}, identity: id}
 externals:
@@ -20,6 +26,7 @@ services:
     tables:
       inbox: {key: id, bookkeeping: true}
       log: {key: id, bookkeeping: true}
+      limits: {key: id, initial: present}
       accounts: {key: id, columns: {balance: int, version: int, status: [open, held, closed]}}
     operations:
       pay:
@@ -71,7 +78,34 @@ GUARDED = [build_transaction(CLAIM, build_if("is_new", UPDATE))]
 RETRY_IF_ABSENT = [UPDATE, build_if("not is_updated", "{fail: early}")]
 BOTH_RESULTS = [CHARGE, build_if(IS_OK, PUBLISH, otherwise=build_publish("failed"))]
 
+UPSERT = CREATE.replace("on_conflict: ignore", "values: {balance: 0}, on_conflict: update")
+INSERT, DELETE = UPSERT.replace("update}", "ignore}"), "{delete: accounts, key: input.account}"
+SHIP_ITEM = "{call: carrier, key: [input.id, item.id]}"
+SKIP_HELD = [READ, build_if("account.status == held", STOP)]
+SKIP_OTHER_HELD = [OTHER_READ, build_if("other.status == held", STOP)]
+READ_LIMITS = "{read: limits, key: input.account, as: limit}"
+
+
+def build_loop(*steps):
+    return f"{{for_each: input.items, as: item, steps: [{', '.join(steps)}]}}"
+
+
+def build_chosen_state(condition):
+    choice = build_if(condition, "{let: {state: paid}}", otherwise="{let: {state: failed}}")
+    return [CHARGE, choice, build_publish("state")]
+
+
 HARMLESS_EDITS = {
+    "upsert for two writes": ([CREATE, build_update(assignments="balance: 0")], [UPSERT]),
+    "skip in a loop": ([build_loop(SHIP_ITEM)], [build_loop(build_if("item.is_ok", SHIP_ITEM))]),
+    "swapped tests of two rows": (
+        [*SKIP_HELD, *SKIP_OTHER_HELD, SHIP],
+        [*SKIP_OTHER_HELD, *SKIP_HELD, SHIP],
+    ),
+    "value in branches": (
+        build_chosen_state(IS_OK),
+        [CHARGE, build_if(IS_OK, build_publish("paid"), otherwise=build_publish("failed"))],
+    ),
     "early return": (SHIP_IF_PAID, [CHARGE, build_if("charge.outcome == declined", STOP), SHIP]),
     "flag": (
         SHIP_IF_PAID,
@@ -114,6 +148,36 @@ HARMLESS_EDITS = {
     "deleted log": ([LOG, SHIP], [SHIP]),
 }
 WEAKENING_EDITS = {
+    "return in a loop": ([build_loop(SHIP_ITEM)], [build_loop(SHIP_ITEM, STOP)], "new `return`"),
+    "return for a skip": (
+        [build_loop(build_if("item.is_ok", SHIP_ITEM))],
+        [build_loop(build_if("not item.is_ok", STOP), SHIP_ITEM)],
+        "new `return`",
+    ),
+    "upsert for insert": ([INSERT], [UPSERT], "now overwrites a row"),
+    "upsert for update": ([build_update(assignments="balance: 0")], [UPSERT], "now creates rows"),
+    "insert without its column": ([INSERT], [CREATE], "no longer sets balance"),
+    "column assigned to itself": (
+        [UPDATE],
+        [build_update(assignments="status: row.status")],
+        "no longer sets status",
+    ),
+    "delete after insert": ([DELETE, INSERT], [INSERT, DELETE], "followed by the delete"),
+    "test of a second row": (
+        [*SKIP_HELD, *SKIP_OTHER_HELD, SHIP],
+        [*SKIP_HELD, SHIP],
+        "test of accounts.status",
+    ),
+    "return for a permanent row": (
+        [SHIP],
+        [READ_LIMITS, build_if("exists(limit)", STOP), SHIP],
+        "never takes effect",
+    ),
+    "value of the other outcome": (
+        build_chosen_state(IS_OK),
+        build_chosen_state("charge.outcome != ok"),
+        "that chose state",
+    ),
     "deleted call": ([CHARGE, SHIP], [CHARGE], "`call: carrier` is deleted"),
     "deleted branch": (
         [build_if("input.is_vip", SHIP, otherwise=SHIP)],

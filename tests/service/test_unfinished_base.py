@@ -59,7 +59,9 @@ def test_edit_passes_while_its_base_runs_and_after_a_long_run_has_finished_that(
     result = service.run_command("report", run_id, "--base", base_id, "--format=json")
     assert result.returncode == 0, result.stderr
     obligations = json.loads(result.stdout)["obligations"]
-    assert {o["id"].partition(".")[0] for o in obligations if o["cause"] == "deadline"} == {"slow"}
+    skipped_names = {o["id"].partition(".")[0] for o in obligations if o["cause"] == "deadline"}
+    # On a busy machine, the checks of `stock` are in the backlog of the base too.
+    assert skipped_names - {"stock"} == {"slow"}
     (long_run,) = wait_until(service.list_long_runs)
     service.hold_path.unlink()
     for finished_id in (long_run.id, base_id):

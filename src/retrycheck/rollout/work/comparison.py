@@ -5,7 +5,7 @@ from functools import cached_property
 from typing import NamedTuple
 
 from retrycheck.model.declarations import Model, Operation, Service
-from retrycheck.model.expressions import iter_nodes
+from retrycheck.model.expressions import Constant, iter_nodes
 from retrycheck.model.steps import (
     Insert,
     Read,
@@ -18,11 +18,12 @@ from retrycheck.rollout.extensions import iter_observed_targets
 from retrycheck.rollout.operations import find_operation, get_used_binding, get_work_target
 from retrycheck.rollout.releases import Releases
 from retrycheck.rollout.routes import Leaf, get_code
-from retrycheck.rollout.work.diagrams import NEVER, Condition, DiagramLimitError, Diagrams
+from retrycheck.rollout.work.diagrams import ALWAYS, NEVER, Condition, DiagramLimitError, Diagrams
 from retrycheck.rollout.work.guards import Guard, iter_lost_guards, list_guards
 from retrycheck.rollout.work.profiles import Exclusion, OperationProfile, StepProfile
-from retrycheck.rollout.work.terms import Source, Term
+from retrycheck.rollout.work.terms import BOOLEANS, Source, Term
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.values import Scalar
 
 # Each level excludes the anomalies of those before it.
 _ISOLATION_LEVELS = ("mysql_repeatable_read", "snapshot", "serializable")
@@ -91,6 +92,16 @@ class _Release:
         )
         return written, exact
 
+    def collect_excluded_presences(self, profiles: list[StepProfile]) -> set[Scalar]:
+        """Return `True` if no write of `profiles` finds its row, and `False` if each needs it."""
+        indexes = {profile.step.index for profile in profiles}
+        presences = set[Scalar](BOOLEANS)
+        for profile in (p for p in self.exact_profile.steps if p.step.index in indexes):
+            guards = list_guards(self._diagrams, profile.condition)
+            own = (guard.excluded for guard in guards if guard.variable.name == profile.row_name)
+            presences &= set[Scalar]().union(*own)
+        return presences
+
 
 class _WorkComparer:
     """`new` is `None` if the edit removes `old`. `subject` is the name that losses have."""
@@ -157,7 +168,8 @@ class _WorkComparer:
 
     def _is_replaced_target(self, old: StepProfile, new: StepProfile) -> bool:
         names = get_step_target(old.step), get_step_target(new.step)
-        return _get_kind(old) == _get_kind(new) and self._is_same_owner(*names)
+        has_columns = bool(new.columns or not old.columns)
+        return _get_kind(old) == _get_kind(new) and has_columns and self._is_same_owner(*names)
 
     def _is_same_owner(self, old_name: str, name: str) -> bool:
         """A new declaration continues one that is gone. The rollout decides if that is safe."""
@@ -173,8 +185,8 @@ class _WorkComparer:
             return False
         if diagrams.conjoin(old.condition, other.condition) == NEVER:
             return (new.key, new.values) != (other.key, other.values) or _is_same_work(old, new)
-        columns = _collect_columns(old) - _collect_columns(other)
-        return old.key == new.key and bool(columns) and columns <= _collect_columns(new)
+        columns = old.columns - other.columns
+        return old.key == new.key and bool(columns) and columns <= new.columns
 
     def _find_new_route(self, old: StepProfile) -> StepProfile | None:
         """Return a new step that leads to work on all targets to which `old` did."""
@@ -254,12 +266,16 @@ class _WorkComparer:
         copies = [new, *(other for other in self._unpaired if _is_same_work(new, other))]
         if not isinstance(new.step, Read):
             conditions = release.get_conditions(copies)
-            if conditions[0] == NEVER and olds[0] in self._old.work:
+            had_effect = olds[0] in self._old.work and self._old.get_conditions(olds)[1] != NEVER
+            if NEVER in conditions and had_effect:
                 reason = f"{subject} never takes effect, or is always rolled back"
                 yield WorkLoss(self._subject, reason, new.step.index, (), target)
             old_condition = self._diagrams.disjoin(*(old.condition for old in olds))
             for guard in self._list_lost_guards(old_condition, conditions):
-                yield create_loss(f"has lost its test of {guard.describe_test()}", guard.owner)
+                loss = create_loss(f"has lost its test of {guard.describe_test()}", guard.owner)
+                yield loss._replace(repair_targets=()) if _is_business_guard(guard) else loss
+            if had_effect:
+                yield from map(create_loss, self._iter_changed_effects(release, olds, copies))
         if self._has_unchecked_key(olds[0], new):
             text = "gets another key, and the opt-out of idempotency hides that from the rollout"
             yield WorkLoss(self._subject, f"{subject} {text}", new.step.index, (), target)
@@ -272,6 +288,35 @@ class _WorkComparer:
             for other in self._list_separated_steps(old, new):
                 text = f"no longer commits together with {_describe_step(other)}"
                 yield create_loss(text, get_step_target(other.step))
+
+    def _iter_changed_effects(
+        self, release: _Release, olds: list[StepProfile], copies: list[StepProfile]
+    ) -> Iterator[str]:
+        """`copies` starts with the partner of `olds`, which do work."""
+        diagrams, new = self._diagrams, copies[0]
+        if new.row_name and all(old.row_name for old in olds):
+            excluded = self._old.collect_excluded_presences(olds)
+            if _is_only_writer(olds[0], self._old_service):
+                excluded.discard(True)
+            for is_present in excluded - release.collect_excluded_presences(copies):
+                if release.get_conditions(copies)[1] != NEVER:
+                    yield "now overwrites a row that exists" if is_present else "now creates rows"
+        if new.is_deleted and not any(old.is_deleted for old in olds):
+            yield "is always followed by the delete of its row"
+        old_exits = [old.loop_exit for old in olds if old.loop_exit is not None]
+        if old_exits and (new.loop_exit or 0) > max(old_exits):
+            yield "is skipped for the elements after a new `return` in its loop"
+        for literal in (literal for literal in new.literals if literal in olds[0].literals):
+            old_case, case = (
+                diagrams.disjoin(
+                    *(diagrams.conjoin(p.condition, p.literals.get(literal, NEVER)) for p in each)
+                )
+                for each in (olds, [new])
+            )
+            is_chosen = olds[0].literals[literal] != ALWAYS and case != NEVER
+            for guard in self._list_lost_guards(old_case, [case]) if is_chosen else ():
+                if guard.variable.kind == "outcome":
+                    yield f"has lost the test of {guard.describe_test()} that chose {literal[0]}"
 
     def _has_unchecked_key(self, old: StepProfile, new: StepProfile) -> bool:
         external = self._releases.new.externals.get(get_step_target(new.step))
@@ -341,19 +386,20 @@ class _WorkComparer:
         ][:1]
 
     def _iter_lost_columns(self) -> Iterator[WorkLoss]:
-        """Yield each column that stays declared, and that an update no longer sets."""
+        """Yield each column that stays declared, and that a write no longer sets."""
         gained = set[Source]()
         for before, after in self._releases.changed_operations.values():
             if after and after.name != self._subject:
                 gained |= _collect_written_columns(after) - _collect_written_columns(before)
         tables = self._service.tables if self._service else {}
         for old, new in self._partners.items():
-            if not (old in self._old.work and isinstance(old.step, Update)):
+            if not (old in self._old.work and isinstance(old.step, Insert | Update)):
                 continue
             table = tables.get(old.step.table) if _has_same_target(old, new) else None
-            others = (p for p in self._unpaired if _has_same_target(old, p))
-            kept = _collect_columns(new).union(*map(_collect_columns, others))
-            for name in sorted(_collect_columns(old) - kept) if table else ():
+            kept = [new, *(p for p in self._unpaired if _has_same_target(old, p))]
+            lost = old.columns.difference(*(p.columns for p in kept))
+            lost |= old.updated_columns.difference(*(p.updated_columns for p in kept))
+            for name in sorted(lost) if table else ():
                 if table and name in table.columns and Source(old.step.table, name) not in gained:
                     reason = f"{_describe_step(new)} no longer sets {name}"
                     yield WorkLoss(
@@ -395,11 +441,17 @@ def _is_same_work(first: StepProfile, second: StepProfile) -> bool:
     )
 
 
-def _collect_columns(profile: StepProfile) -> set[str]:
-    step = profile.step
-    if isinstance(step, Insert):
-        return {*step.values, *(step.assignments or ())}
-    return set(step.assignments) if isinstance(step, Update) else set()
+def _is_only_writer(profile: StepProfile, service: Service) -> bool:
+    """Tell whether each row of the table of `profile` has only what that step has stored."""
+    name = get_step_target(profile.step)
+    steps = (step for item in service.operations.values() for step in iter_steps(item.steps))
+    write_count = sum(isinstance(step, Write) and step.table == name for step in steps)
+    return write_count == 1 and service.tables[name].initial == "absent"
+
+
+def _is_business_guard(guard: Guard) -> bool:
+    """No repair of a finding needs to remove such a test."""
+    return guard.variable.kind == "value" and bool(guard.variable.rows)
 
 
 def _collect_written_columns(operation: Operation | None) -> set[Source]:
@@ -409,14 +461,14 @@ def _collect_written_columns(operation: Operation | None) -> set[Source]:
 
 
 def _collect_assigned_columns(service: Service) -> set[Source]:
-    """Return the columns that steps set, or in which an insert stores the result of a step."""
+    """Return the columns that steps set, or in which an insert stores a literal or a result."""
     steps = (step for item in service.operations.values() for step in iter_steps(item.steps))
     results = {
         Source(insert.table, name)
         for insert in steps
         if isinstance(insert, Insert)
         for name, value in insert.values.items()
-        if any(map(get_used_binding, iter_nodes([value])))
+        if isinstance(value, Constant) or any(map(get_used_binding, iter_nodes([value])))
     }
     return results.union(*map(_collect_written_columns, service.operations.values()))
 

@@ -66,6 +66,9 @@ def iter_lost_guards(
     """A test of one of `assigned_columns` also counts as lost if it is inverted."""
     unpaired = list(guards)
     for old in sorted(old_guards, key=lambda guard: -len(guard.restricted)):
+        if _is_contradicted(old, old_guards, guards):
+            yield old
+            continue
         if old.variable.kind == "value":
             is_state = not old.stored_sources.isdisjoint(assigned_columns)
             if not _has_successor(old, old_guards, guards, is_same_owner) or (
@@ -103,19 +106,36 @@ def _can_pass_timeout(old: Guard, guards: Iterable[Guard]) -> bool:
 
 def _has_successor(
     old: Guard,
-    old_guards: Iterable[Guard],
+    old_guards: Sequence[Guard],
     guards: Iterable[Guard],
     is_same_owner: Callable[[str, str], bool],
 ) -> bool:
-    """Tell whether one of `guards` tests the same column or field, or one that is newly tested."""
+    """Tell whether one of `guards` tests the same column or field, or one that is newly tested.
+
+    The test of another row counts only if the base had none of that row.
+    """
     tested = set[Source]().union(*(guard.variable.sources for guard in old_guards))
+    other_rows = set[bytes]().union(*(g.variable.rows for g in old_guards if g.owner == old.owner))
+    other_rows -= old.variable.rows
     for guard in (guard for guard in guards if guard.variable.kind in ("value", "version")):
         sources = guard.stored_sources or guard.variable.sources
+        if old.variable.rows and guard.variable.rows and guard.variable.rows <= other_rows:
+            continue
         if not sources.isdisjoint(old.stored_sources or old.variable.sources):
             return True
         if any(not old.owner or is_same_owner(old.owner, s.owner) for s in sources - tested):
             return True
     return False
+
+
+def _is_contradicted(old: Guard, old_guards: Iterable[Guard], guards: Iterable[Guard]) -> bool:
+    """Tell whether two tests of the term of `old` agreed, and now admit no common value."""
+    name, domain = old.variable.name, set(old.variable.domain)
+    old_excluded, excluded = (
+        set[Scalar]().union(*(guard.excluded for guard in each if guard.variable.name == name))
+        for each in (old_guards, guards)
+    )
+    return old.variable.kind != "outcome" and domain <= excluded and not domain <= old_excluded
 
 
 def _is_inverted(old: Guard, guards: Iterable[Guard]) -> bool:

@@ -3,13 +3,15 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from enum import IntEnum
 from typing import NamedTuple
 
 from retrycheck.analysis.footprints import can_reach_end
-from retrycheck.model.declarations import Model, Operation
+from retrycheck.model.declarations import Model, Operation, Service
 from retrycheck.model.expressions import (
     Binding,
     BindingMember,
+    Constant,
     Exists,
     Expired,
     Expression,
@@ -21,6 +23,7 @@ from retrycheck.model.expressions import (
 from retrycheck.model.plain_forms import build_plain_operation
 from retrycheck.model.steps import (
     Call,
+    Delete,
     Fail,
     If,
     Insert,
@@ -69,13 +72,23 @@ class Exclusion(NamedTuple):
     key: bytes = b""
 
 
+class LoopExit(IntEnum):
+    """Whether an iteration returns, which skips the later elements."""
+
+    NONE = 0
+    CONDITIONAL = 1
+    UNCONDITIONAL = 2
+
+
 @dataclass(eq=False)
 class StepProfile:
     """`step` takes effect under `condition`, which includes the commit of its transaction.
 
     `key` and `values` describe its expressions; the key of a send is the identity that it sends.
     `transaction_index` is set if it commits with a transaction. It `follows_insert` if an earlier
-    step inserts its row.
+    step inserts its row, and `is_deleted` if a later step always deletes that. `row_name` is the
+    name of the term of that row. `literals` has the condition under which a field or column gets
+    a literal. `columns` are those that a write changes, and `updated_columns` those in an old row.
     """
 
     step: Read | Write | Publish | Call
@@ -86,6 +99,12 @@ class StepProfile:
     exclusions: frozenset[Exclusion]
     transaction_index: int | None
     follows_insert: bool
+    literals: dict[tuple[str, Term], Condition]
+    row_name: bytes = b""
+    columns: frozenset[str] = frozenset()
+    updated_columns: frozenset[str] = frozenset()
+    is_deleted: bool = False
+    loop_exit: LoopExit | None = None
 
 
 @dataclass
@@ -103,14 +122,17 @@ class OperationProfile:
 
     `failure` is the condition of a `fail` outside the handlers of faults. With `is_exact`, the
     conditions also have the tests that no step spells out: an update needs its row, an insert needs
-    none, a column of an absent row is `null`, and a conflict fails the attempt.
+    none, a column of an absent row is `null`, a conflict fails the attempt, and a row that is
+    present at first stays so unless something deletes it.
     """
 
     def __init__(
         self, operation: Operation, model: Model, diagrams: Diagrams[Term], is_exact: bool
     ) -> None:
         self._model, self._diagrams, self._is_exact = model, diagrams, is_exact
-        self._tables = model.services[get_service_name(operation.name)].tables
+        service = model.services[get_service_name(operation.name)]
+        self._tables = service.tables
+        self._permanent_tables = _collect_permanent_tables(service) if is_exact else set()
         self.operation = operation = build_plain_operation(operation, self._tables)
         self.steps: list[StepProfile] = []
         self.failure = NEVER
@@ -119,7 +141,7 @@ class OperationProfile:
         self._occurrences = Counter[bytes]()
         self._transaction: _OpenTransaction | None = None
         self._locks: list[Exclusion] = []
-        self._handler_depth = 0
+        self._handler_depth = self._return_count = 0
         self._inserted_rows: set[tuple[str, bytes]] = set()
         self._members = defaultdict[str, set[str]](set)
         for operand in iter_operands(operation.steps):
@@ -176,7 +198,7 @@ class OperationProfile:
                     self._bind(Binding(name), self._evaluator.evaluate_value(value), path)
                 return path
             case If() if step.iteration is not None:
-                return path if step.iteration.position else self._walk_steps(step.then_steps, path)
+                return path if step.iteration.position else self._walk_iteration(step, path)
             case If():
                 test = self._evaluator.evaluate_condition(step.condition)
                 return diagrams.disjoin(
@@ -188,6 +210,8 @@ class OperationProfile:
                     self.failure = diagrams.disjoin(self.failure, path)
                 if self._transaction and (isinstance(step, Fail) or step.rollback):
                     self._transaction.abort = diagrams.disjoin(self._transaction.abort, path)
+                elif isinstance(step, Return) and path != NEVER:
+                    self._return_count += 1
                 return NEVER
             case Transaction():
                 return self._walk_transaction(step, path)
@@ -208,6 +232,14 @@ class OperationProfile:
         else:
             end = self._walk_statement(step, end)
         return self._walk_handler(step.on_error, diagrams.subtract(path, end), end)
+
+    def _walk_iteration(self, step: If, path: Condition) -> Condition:
+        start, return_count = len(self.steps), self._return_count
+        end = self._walk_steps(step.then_steps, path)
+        loop_exit = LoopExit.UNCONDITIONAL if end == NEVER else LoopExit.CONDITIONAL
+        for profile in self.steps[start:]:
+            profile.loop_exit = loop_exit if self._return_count > return_count else LoopExit.NONE
+        return end
 
     def _create_fault(self, step: Step, handler: Steps | None) -> Condition:
         if handler is None:
@@ -279,7 +311,7 @@ class OperationProfile:
     def _define_row(self, table: str, key: tuple[Expression, ...]) -> Term:
         """Let `row` stand for a new observation, and return the variable of its presence."""
         row = self._observe(create_term((table, self._describe_expressions(key)), Source(table)))
-        declaration = self._tables[table]
+        row, declaration = row._replace(rows=frozenset([row.name])), self._tables[table]
         for name in (*declaration.key, *declaration.columns):
             typed = create_term(name, Source(table, name), declaration.columns.get(name))
             column = _get_member(row, name)._replace(domain=typed.domain)
@@ -297,7 +329,9 @@ class OperationProfile:
     def _walk_statement(self, step: Read | Write, path: Condition) -> Condition:
         """Return the condition under which `step` has no conflict."""
         diagrams, evaluator = self._diagrams, self._evaluator
-        exists = evaluator.select_values(self._define_row(step.table, step.key), True)
+        row = self._define_row(step.table, step.key)
+        is_permanent = step.table in self._permanent_tables and not self._is_generated(step.key)
+        exists = ALWAYS if is_permanent else evaluator.select_values(row, True)
         if isinstance(step, Read):
             if step.for_update and self._transaction:
                 key = self._describe_expressions(step.key)
@@ -315,10 +349,30 @@ class OperationProfile:
         else:
             written = diagrams.negate(exists)
         self._add_step(step, diagrams.conjoin(path, written if self._is_exact else where))
+        self._describe_write(self.steps[-1], row)
         if step.binding:
             self._bind(Binding(step.binding), evaluator.convert_condition(written), path)
         is_claim = isinstance(step, Insert) and step.on_conflict == "fail"
         return diagrams.conjoin(path, written) if is_claim else path
+
+    def _describe_write(self, profile: StepProfile, row: Term) -> None:
+        step, profile.row_name = profile.step, row.name
+        if isinstance(step, Delete):
+            for other in (other for other in self.steps[:-1] if other.row_name == row.name):
+                other.is_deleted |= self._diagrams.implies(other.condition, profile.condition)
+            return
+        describe = self._describe_expressions
+        values = step.values if isinstance(step, Insert) else {}
+        assignments = getattr(step, "assignments", None)
+        if isinstance(step, Insert) and step.on_conflict == "update" and assignments is None:
+            assignments = values
+        profile.updated_columns = frozenset(
+            name
+            for name, value in (assignments or {}).items()
+            if describe([value]) != describe([RowColumn(name)])
+        )
+        inserted = (name for name, value in values.items() if value != Constant(None))
+        profile.columns = profile.updated_columns.union(inserted)
 
     def _is_generated(self, key: tuple[Expression, ...]) -> bool:
         terms = (merge_cases(self._evaluator.evaluate_value(part)) for part in key)
@@ -353,11 +407,18 @@ class OperationProfile:
 
     def _add_step(self, step: Read | Write | Publish | Call, condition: Condition) -> None:
         transaction = self._transaction
-        values = sorted(
-            (name, self._describe_expressions([value]))
+        members = [
+            item
             for member in ("values", "assignments")
-            for name, value in (getattr(step, member, None) or {}).items()
-        )
+            for item in (getattr(step, member, None) or {}).items()
+        ]
+        values = sorted((name, self._describe_expressions([value])) for name, value in members)
+        literals = {
+            (name, term): case
+            for name, value in members
+            for term, case in self._evaluator.evaluate_value(value).items()
+            if term.literal is not None
+        }
         is_transactional = isinstance(step, Write) or bool(getattr(step, "outbox", None))
         exclusions = {*self._locks, *(transaction.exclusions if transaction else ())}
         tested = iter_nodes(filter(None, [getattr(step, "where", None)]))
@@ -373,9 +434,21 @@ class OperationProfile:
             frozenset(exclusions),
             transaction.index if transaction and is_transactional else None,
             row in self._inserted_rows,
+            literals,
         )
         self._inserted_rows.update([row] * isinstance(step, Insert))
         self.steps.append(profile)
+
+
+def _collect_permanent_tables(service: Service) -> set[str]:
+    """Return the tables that have a row for each key at all times."""
+    steps = (step for item in service.operations.values() for step in iter_steps(item.steps))
+    deleted = {step.table for step in steps if isinstance(step, Delete)}
+    return {
+        name
+        for name, table in service.tables.items()
+        if table.initial == "present" and table.retention is None and name not in deleted
+    }
 
 
 def _get_member(owner: Term, member: str) -> Term:

@@ -29,7 +29,8 @@ class Term(NamedTuple):
     """A value, or with a `domain` a variable of a condition.
 
     Two observations of one row or target have the same `name`, and differ in `occurrence`. A value
-    with `absence` is `null` exactly under that condition.
+    with `absence` is `null` exactly under that condition. `rows` has the names of the rows that it
+    reads.
     """
 
     name: bytes
@@ -40,6 +41,7 @@ class Term(NamedTuple):
     literal: Constant | None = None
     is_sequence: bool = False
     absence: Condition | None = None
+    rows: frozenset[bytes] = frozenset()
 
 
 # Each value that an expression can have, with the condition under which it does.
@@ -70,6 +72,7 @@ def combine_terms(label: object, terms: Iterable[Term]) -> Term:
         frozenset[Source]().union(*(part.sources for part in parts)),
         tuple(number for part in parts for number in part.occurrence)[:_MAX_CASE_COUNT],
         is_sequence=any(part.is_sequence for part in parts),
+        rows=frozenset[bytes]().union(*(part.rows for part in parts)),
     )
 
 

@@ -1,0 +1,23 @@
+# The credit and its table are deleted, and an unrelated audit table with another key and no column is added.
+# The label is model-labelled.
+# expect exit: 3
+topics:
+  deposits: {fields: {id: string, account: string, amount: int}, identity: id}
+  done: {fields: {id: string}, identity: id}
+services:
+  bank:
+    tables:
+      inbox: {key: id, initial: absent, bookkeeping: true}
+      audit: {key: id}
+    operations:
+      deposit:
+        subscribe: deposits
+        steps:
+          - transaction:
+              - {insert: inbox, key: input.id, on_conflict: ignore, as: first}
+              - {if: not first, then: {return: ok}}
+              - {insert: audit, key: input.id, on_conflict: ignore}
+              - {publish: done, outbox: events, values: {id: input.id}}
+runtime:
+  operations:
+    bank.deposit: {delivery: at_least_once, routing: round_robin, early_inputs: excluded}

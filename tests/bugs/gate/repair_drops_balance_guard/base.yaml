@@ -1,0 +1,19 @@
+topics:
+  orders: {fields: {id: string}, identity: id}
+externals:
+  psp: {idempotency: by_key, once_per: step, outcomes: [ok, declined], failed_outcomes: declined}
+  sanctions: {idempotency: read_only, outcomes: [clear, hit]}
+services:
+  s:
+    tables:
+      accounts: {key: id, columns: {balance: int}, initial: present}
+      inbox: {key: id, initial: absent, bookkeeping: true}
+    operations:
+      o:
+        subscribe: orders
+        steps:
+          - transaction:
+              - {update: accounts, key: input.id, where: row.balance >= 10, set: {balance: row.balance - 10}}
+runtime:
+  operations:
+    s.o: {delivery: at_least_once, routing: round_robin, early_inputs: excluded}
