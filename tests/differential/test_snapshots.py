@@ -96,7 +96,8 @@ def test_cancelled_run_of_a_snapshot_whose_results_the_cache_has_lost():
         restored.run(edited, RunOptions(), MemoryCache(), InlineExecutor(), control)
     )
     obligation = LazyReport(report.join_chunks()).obligations["payouts.pay/recoverability"]
-    assert (obligation.verdict, obligation.cause) == ("unknown", "cancelled")
+    # A preload skips its checks, as a stand-in does those that its base has not finished.
+    assert (obligation.verdict, obligation.cause) == ("unknown", "deadline")
     reports = (render_model(edited, pipeline=each) for each in (restored, Pipeline()))
     assert len({report.join_chunks() for report in reports}) == 1
 
