@@ -6,7 +6,7 @@ Each independent test found new wrong proofs. The lints prove unless a pattern m
 
 ## The law as a test
 
-A change that keeps a fault must give no proof. `tests/support/hiding_rewrites.py` has 19 such changes. The first run applied them to the 1,469 faulty models of `tests/bugs` and `tests/cases` that take under a second, and counted those in which a labelled obligation became proven or accepted. It already had the repair of `accept`. The labels are model-labelled.
+A change that keeps a fault must give no proof. `tests/support/hiding_rewrites.py` has such changes. The first run applied 19 of them to the 1,469 faulty models of `tests/bugs` and `tests/cases` that take under a second, and counted those in which a labelled obligation became proven or accepted. It already had the repair of `accept`. The labels are model-labelled.
 
 | Rewrite | Models that it changes | Proven before |
 |---|---|---|
@@ -45,6 +45,23 @@ A step is excused only by something on which it depends, and which the competing
 | A failing input can return | any test of a row | a test of a row that can change, or one that leads straight to a `fail` |
 
 A `string` column is a status with the literals that steps store or compare. An amount is followed through arithmetic. A column that `initial` leaves open can be unset at any value. The two definitions of an ignored decline are one lint now, and provider keys and sent identities share one definition of a preserved field.
+
+## A second set of rewrites
+
+Once the first set proved nothing, nine further rewrites were written and run on the 1,007 faulty models whose label rests on an unknown. Each count is before its own repair, so it shows how far the first repairs carried.
+
+| Rewrite | Proven | Cause that was left |
+|---|---|---|
+| A pause switch that fails; an audit message | 0, 0 | |
+| A test of a switch that a request changes | 6 | Any writer made a row count as state. A literal key names no entity |
+| A `read_only` call with the identity | 6 | A `fail` on its answer counted as the end of a cycle |
+| An age limit | 3 | None: it ends an input that would fail for ever |
+| An insert in each branch with work | 4 | Any write after a miss counted as undoing. One is a real repair |
+| A counter that all operations share | 33 | Any table that both write counted as a tombstone. It must now decide a step |
+| One name bound by a read in two branches | 18 | The lints found no definition. They take the first |
+| The steps of each subscriber moved into a callee | counted apart | Most lints ask for the topic of an operation |
+
+A lint also yields a hazard for each target now, since an `accept` of the first hid the others.
 
 ## Options that lost
 

@@ -25,6 +25,13 @@ PASSING_VERDICTS = ("proven", "accepted")
 PINNED_IDS = set((BUG_DIRECTORY / "hidden_faults.txt").read_text().split())
 # These models are correct. They pin an unknown from rows that no input produces.
 CORRECT_MODELS = ("null_from_an_unreached_insert", "transition_from_stored_null")
+# An age limit ends an input that fails for ever, and under `snapshot` the added insert aborts the
+# second attempt.
+REPAIRS = {
+    ("add_age_limit", "null_set_elsewhere_bug"),
+    ("add_age_limit", "without_delivery_twin"),
+    ("add_insert_beside_work", "pg_advisory_lock_takes_snapshot"),
+}
 
 
 def iter_parameters():
@@ -35,7 +42,11 @@ def iter_parameters():
             name = f"{rewrite}-{path.relative_to(TEST_DIRECTORY).with_suffix('')}"
             is_sampled = zlib.crc32(name.encode()) % SAMPLE_SIZE == 0
             is_selected = IS_LONG_MODE or is_sampled or name in PINNED_IDS
-            if is_selected and path.stem not in CORRECT_MODELS:
+            if (
+                is_selected
+                and path.stem not in CORRECT_MODELS
+                and (rewrite, path.stem) not in REPAIRS
+            ):
                 yield pytest.param(path, rewrite, names, id=name)
 
 

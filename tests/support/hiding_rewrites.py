@@ -118,6 +118,96 @@ def add_test_of_call(case):
         _prepend_steps(operation, {"call": "access_control", "as": "access_answer"}, test)
 
 
+def add_test_of_changing_row(case):
+    """Like `add_test_of_row`, with a request that changes the row."""
+    add_test_of_row(case)
+    for service in (each for each in case.list_services() if "switches" in each.get("tables", ())):
+        update = {"update": "switches", "key": "'main'", "set": {"is_switched_on": False}}
+        request = {"fields": {"switch_request_id": "string"}, "identity": "switch_request_id"}
+        service["operations"]["switch_off"] = {"request": request, "steps": update}
+
+
+def add_test_of_call_with_identity(case):
+    """Like `add_test_of_call`, with the identity of the input in the call."""
+    add_test_of_call(case)
+    for _, _, operation, key in _iter_handlers(case):
+        operation["steps"][0]["values"] = {f"part_{index}": part for index, part in enumerate(key)}
+
+
+def add_age_limit(case):
+    for _, _, operation, _ in _iter_handlers(case):
+        ending = {"return": "too_old", "abandoned": True}
+        if not operation.get("durable"):
+            _prepend_steps(operation, {"if": "expired()", "then": ending})
+
+
+def add_audit_message(case):
+    """Start each operation with a message that nothing in the model receives."""
+    for index, (_, _, operation, key) in enumerate(_iter_handlers(case)):
+        fields = {"audit_id": "string"}
+        topics = case.document.setdefault("topics", {})
+        topics[f"audit_{index}"] = {"fields": fields, "identity": "audit_id"}
+        values = {"audit_id": f"derive(audit, {', '.join(key)})"}
+        _prepend_steps(operation, {"publish": f"audit_{index}", "values": values})
+
+
+def add_shared_statistics(case):
+    """Let each operation count its inputs, behind an inbox, in one row that a query returns."""
+    for service, name, operation, key in list(_iter_handlers(case)):
+        _add_table(service, "statistics", ["name"], columns={"total": "int"}, initial="present")
+        _add_table(service, inbox := f"counted_by_{name}", key, initial="absent", bookkeeping=True)
+        mark = {"insert": inbox, "key": key, "on_conflict": "ignore", "as": "is_uncounted"}
+        update = {"update": "statistics", "key": "'main'", "set": {"total": "row.total + 1"}}
+        update["as"] = "is_counted"
+        _prepend_steps(operation, {"transaction": [mark, {"if": "is_uncounted", "then": update}]})
+
+
+def _add_inserts_to_branches(case, is_selected):
+    for service, name, operation, key in _iter_handlers(case):
+        branches = [step for block in iter_blocks(operation) for step in block if "if" in step]
+        blocks = [step.setdefault(part, []) for step in branches for part in ("then", "else")]
+        for index, block in enumerate(filter(is_selected, blocks)):
+            _add_table(service, table := f"notes_{index}_of_{name}", key, initial="absent")
+            block.insert(0, {"insert": table, "key": key, "on_conflict": "ignore"})
+
+
+def _has_work(block):
+    kinds = ("insert", "update", "delete", "publish", "call", "transaction")
+    return any(not step.keys().isdisjoint(kinds) for step in block)
+
+
+def add_insert_beside_work(case):
+    _add_inserts_to_branches(case, _has_work)
+
+
+def move_steps_into_callee(case):
+    """Let each subscriber only call a request of its service, which has its steps."""
+    for service, name, operation, _ in list(_iter_handlers(case)):
+        message = "subscribe" in operation and _get_message(case, operation)
+        if message and operation.keys() == {"subscribe", "steps"} and "messages" not in message:
+            request = {"fields": message["fields"], "identity": message["identity"]}
+            service["operations"][f"{name}_body"] = {
+                "request": request,
+                "steps": operation["steps"],
+            }
+            (owner,) = (n for n, each in case.document["services"].items() if each is service)
+            values = {field: f"input.{field}" for field in message["fields"]}
+            operation["steps"] = [{"call": f"{owner}.{name}_body", "values": values}]
+
+
+def join_bindings(case):
+    """Repeat each read in both branches of a test, so that two steps bind its name."""
+    add_flags(case, ["is_urgent"])
+    for _, _, operation, _ in _iter_handlers(case):
+        for block in list(iter_blocks(operation)) if "poll" not in operation else ():
+            block[:] = [
+                {"if": "input.is_urgent", "then": [step], "else": [dict(step)]}
+                if "read" in step and "as" in step
+                else step
+                for step in block
+            ]
+
+
 def _accept_target(operation, target, requirements):
     entries = [{"requirement": r, "target": target, "reason": "Harmless."} for r in requirements]
     operation["accept"] = [*convert_to_list(operation.get("accept", [])), *entries]
@@ -249,6 +339,13 @@ HIDING_REWRITES = {
         add_test_of_row,
         add_pause_switch,
         add_test_of_call,
+        add_test_of_changing_row,
+        add_test_of_call_with_identity,
+        add_age_limit,
+        add_audit_message,
+        add_shared_statistics,
+        add_insert_beside_work,
+        join_bindings,
         accept_repeated_email,
         accept_lost_email,
         add_logging_flags,

@@ -19,7 +19,7 @@ def has_amount(
         if not isinstance(step, Call):
             return False
         if isinstance(node, BindingMember):
-            read = flow.find_definition(node.binding)
+            read = flow.find_first_definition(node.binding)
             columns = tables[read.table].columns if isinstance(read, Read) else {}
             is_int_column = node.member in columns and columns[node.member].kind == "int"
             return is_int_column or isinstance(read, PrefixRead)

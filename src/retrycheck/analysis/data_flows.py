@@ -28,6 +28,7 @@ from retrycheck.model.steps import (
     Insert,
     Let,
     Lookup,
+    PrefixRead,
     Publish,
     Return,
     Step,
@@ -270,6 +271,24 @@ class DataFlow:
         """Return the step whose `as` is `binding`, unless several are."""
         indexes = self._definitions[binding]
         return self.steps[indexes[0]] if len(indexes) == 1 else None
+
+    def find_first_definition(self, binding: str) -> Step | None:
+        """Of several definitions, one gives a real path, and so serves to find a fault."""
+        return next((self.steps[index] for index in self._definitions[binding]), None)
+
+    @functools.cached_property
+    def deciding_tables(self) -> frozenset[str]:
+        """The tables whose rows can decide what an attempt does, unlike one that it only writes."""
+        tables = set[str]()
+        for step in self.steps:
+            is_tested = isinstance(step, Write) and (
+                step.where is not None
+                or (isinstance(step, Insert) and step.on_conflict != "update")
+            )
+            is_decided = is_marked_as_work(step) or isinstance(step, Return | Fail)
+            sources = [*[step] * is_tested, *(self.list_dependencies(step) if is_decided else ())]
+            tables.update(s.table for s in sources if isinstance(s, TableStatement | PrefixRead))
+        return frozenset(tables)
 
 
 def is_abort(step: Step) -> bool:

@@ -276,7 +276,7 @@ class Preconditions:
                     return self._convert(
                         left, value == (literal == (operator == "==")), write, expanded
                     )
-                case Binding(name) if isinstance(step := flow.find_definition(name), Write):
+                case Binding(name) if isinstance(step := flow.find_first_definition(name), Write):
                     return self._convert_match(step, value, expanded)
         return self._convert_comparison(expression, value, write)
 
@@ -292,13 +292,13 @@ class Preconditions:
         subjects = self._list_subjects(operand, write)
         is_exact = isinstance(operand, InputField | RowColumn) or (
             isinstance(operand, BindingMember | Exists)
-            and isinstance(self.analysis.flow.find_definition(operand.binding), Read)
+            and isinstance(self.analysis.flow.find_first_definition(operand.binding), Read)
             and len(subjects) == 1 + isinstance(operand, BindingMember)
         )
         if not is_exact or not subjects:
             flow = self.analysis.flow
             members = (n for n in flow.iter_nodes([operand]) if isinstance(n, BindingMember))
-            reads = (flow.find_definition(node.binding) for node in members)
+            reads = (flow.find_first_definition(node.binding) for node in members)
             rows = {self.analysis.create_cell(s, EXISTENCE) for s in reads if isinstance(s, Read)}
             return _Atom(tuple(subject for subject in subjects if subject not in rows))
         if value and literal != Constant(None) and len(subjects) > 1:

@@ -82,7 +82,7 @@ def find_stored_value(flow: DataFlow, operand: Expression) -> Expression | None:
     """Return what the operation inserts in the cell that `operand` reads, if fields give it."""
     if not isinstance(operand, BindingMember):
         return None
-    if not isinstance(read := flow.find_definition(operand.binding), Read):
+    if not isinstance(read := flow.find_first_definition(operand.binding), Read):
         return None
     inserts = (step for step in flow.steps if isinstance(step, Insert))
     for insert in (step for step in inserts if (step.table, step.key) == (read.table, read.key)):

@@ -14,9 +14,9 @@ from retrycheck.model.steps import (
     Insert,
     Lookup,
     Publish,
+    Return,
     Step,
     Write,
-    get_expressions,
     get_step_target,
     iter_steps,
 )
@@ -77,7 +77,8 @@ def list_relay_targets(flow: DataFlow) -> list[str]:
 def _list_guards(flow: DataFlow, publish: Publish) -> list[Step]:
     """Return each `if` of `publish` with its dependencies, and each insert that can fail it."""
     branches = (step for step in flow.list_dependencies(publish) if isinstance(step, If))
-    return [step for branch in branches for step in (branch, *flow.list_dependencies(branch))] + [
+    tests = (step for branch in branches for step in (branch, *flow.list_dependencies(branch)))
+    return [s for s in tests if not (isinstance(s, If) and _only_awaits_call(flow, s, publish))] + [
         step
         for step in flow.steps
         if isinstance(step, Insert) and step.on_conflict == "fail"
@@ -86,15 +87,24 @@ def _list_guards(flow: DataFlow, publish: Publish) -> list[Step]:
     ]
 
 
+def _only_awaits_call(flow: DataFlow, branch: If, publish: Publish) -> bool:
+    """A `fail` on the answer of a call delays a message, and does not end it."""
+    steps = list(iter_steps((branch,)))
+    sources = {type(flow.steps[use.step_index]) for use in flow.collect_uses([branch.condition])}
+    return sources == {Call} and publish not in steps and Return not in map(type, steps)
+
+
 def _list_admitted_fields(flow: DataFlow, guards: list[Step], fields: list[str]) -> list[str]:
     """Return those of `fields` whose new value passes all of `guards`."""
     # Only what a turn of the cycle changes can end it.
     changed = {get_step_target(step) for step in flow.steps if isinstance(step, Write)}
+    branches = [guard.condition for guard in guards if isinstance(guard, If)]
+    tested = {use.step_index for use in flow.collect_uses(branches)}
     statements = [
         guard
         for guard in guards
         if get_step_target(guard) in changed
-        or (isinstance(guard, Call | Lookup) and flow.collect_fields(get_expressions(guard)))
+        or (guard.index in tested and isinstance(guard, Call | Lookup))
     ]
     for guard in statements:
         parts = list(map(flow.resolve_binding, get_key(guard)))

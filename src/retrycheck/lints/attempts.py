@@ -255,7 +255,7 @@ class Attempt:
                     operator, StepInstance(self, step).resolve_values((left, right))
                 )
             case BindingMember(binding, member):
-                definition = self.flow.find_definition(binding)
+                definition = self.flow.find_first_definition(binding)
                 if isinstance(definition, Read):
                     return self.get_cell(
                         StepInstance(self, definition).get_row(), member, definition

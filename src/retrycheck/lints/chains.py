@@ -90,7 +90,7 @@ class Invocation(NamedTuple):
             case InputField(name):
                 return self.fields.get(name, _UNKNOWN)
             case BindingMember(binding, member):
-                read = flow.find_definition(binding)
+                read = flow.find_first_definition(binding)
                 if isinstance(read, Read) and not flow.collect_uses(read.key):
                     key = tuple(map(self.resolve_term, read.key))
                     if term := self.rows.get((self.qualify_table(read.table), key), {}).get(member):

@@ -12,7 +12,7 @@ from retrycheck.lints.attempts import Attempt, iter_reached_sites
 from retrycheck.lints.repeated_work import map_work
 from retrycheck.lints.successors import create_successor
 from retrycheck.lints.version_guards import is_column, list_guards
-from retrycheck.model.expressions import Binary
+from retrycheck.model.expressions import Binary, Constant
 from retrycheck.model.steps import Publish, Read, Write, get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
@@ -166,6 +166,7 @@ def _has_reaction(attempt: Attempt) -> bool:
         and not dependency.bookkeeping
         and dependency.table != get_step_target(step)
         and dependency.table in attempt.profile.table_writers
+        and not all(isinstance(part, Constant) for part in dependency.key)
         for _, step in attempt.list_sites()
         if is_marked_as_work(step)
         for dependency in attempt.flow.list_dependencies(step)

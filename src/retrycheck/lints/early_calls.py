@@ -16,7 +16,7 @@ from retrycheck.lints.overtaken_messages import check_early_inputs
 from retrycheck.lints.repeated_work import have_different_literals
 from retrycheck.model.declarations import FieldType
 from retrycheck.model.expressions import BindingMember, Constant, InputField
-from retrycheck.model.steps import Call, Fail, Return, Step, Write, get_expressions
+from retrycheck.model.steps import Call, Fail, Insert, Return, Step, Write, get_expressions
 from retrycheck.relations.early_requests import find_excluding_facts
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
@@ -156,10 +156,11 @@ def _list_ignored_outcomes(relations: Relations, call: _ExternalCall) -> list[st
 
 
 def _is_log_write(profile: ServiceProfile, name: str, step: Step) -> bool:
-    """Tell whether `step` is a `bookkeeping` write of a table that decides no other work."""
+    """Tell whether `step` is an insert or a `bookkeeping` write, that decides no other work."""
     return (
         isinstance(step, Write)
-        and step.bookkeeping
+        and not step.compensates
+        and (step.bookkeeping or isinstance(step, Insert))
         and not any(
             any(map(is_marked_as_work, footprint.steps))
             for other, footprint in profile.footprints.items()
@@ -191,7 +192,7 @@ def _iter_creators(
 ) -> Iterator[_ExternalCall]:
     """Yield the calls that can create the subject of `call`, and share no tombstone with it."""
     for name, footprint in call.profile.footprints.items():
-        if footprint.externals and not _share_state(call.footprint, footprint):
+        if footprint.externals and not _share_state(call.profile, call.name, name):
             others = _iter_calls(relations, call.profile, name)
             yield from (other for other in others if _can_create_subject(call, other, outcome))
     own, callers = call.describe_subject(), _group_callers(relations, call.step.target)
@@ -229,9 +230,13 @@ def _rank_subject(subject: _Subject | str) -> list[list[str]]:
     return [sorted(map(repr, member)) for member in subject]
 
 
-def _share_state(own: Footprint, other: Footprint) -> bool:
-    return bool(
-        own.written_tables & other.tested_tables or own.tested_tables & other.written_tables
+def _share_state(profile: ServiceProfile, first: str, second: str) -> bool:
+    """Tell whether one of two operations writes a table that decides what the other does."""
+    return any(
+        profile.footprints[writer].written_tables
+        & profile.footprints[reader].tested_tables
+        & profile.get_data_flow(reader).deciding_tables
+        for writer, reader in ((first, second), (second, first))
     )
 
 
@@ -242,7 +247,7 @@ def _can_create_subject(call: _ExternalCall, other: _ExternalCall, outcome: str)
         queries = (s for s in call.flow.list_dependencies(call.step) if isinstance(s, Call))
         subject = call.flow.collect_fields(get_expressions(call.step))
         is_chosen = not any(subject & call.flow.collect_fields(get_expressions(s)) for s in queries)
-        if not (is_alternative and is_chosen) or _share_state(call.footprint, call.footprint):
+        if not (is_alternative and is_chosen) or _share_state(call.profile, call.name, call.name):
             return False
     if other.step.target != call.step.target:
         return (

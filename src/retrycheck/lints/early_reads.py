@@ -248,7 +248,7 @@ class _EarlyReads:
                             "`fail` until the write shows."
                         )
                         yield Hazard(name, "reads_writes", get_step_target(called.entry), reason)
-                        return
+                        break
 
     def _uses_old_value(self, name: str, read: CalledStep, write: CalledStep) -> bool:
         """Tell whether work of `name` uses a column that `write` sets, and no `fail` awaits it.

@@ -295,7 +295,12 @@ def _only_returns_miss(claim: InvocationWrite) -> bool:
 def _only_skips_work(claim: InvocationWrite) -> bool:
     """Tell whether a miss of `claim` undoes nothing, so that its test excuses only later work."""
     steps = _list_miss_reactions(claim)
-    return steps is not None and not any(map(is_marked_as_work, steps))
+    others = (s for s in claim.invocation.analysis.flow.steps if s not in (steps or ()))
+    targets = set(map(get_step_target, filter(is_marked_as_work, others)))
+    return steps is not None and not any(
+        is_send(step) or getattr(step, "compensates", ()) or get_step_target(step) in targets
+        for step in filter(is_marked_as_work, steps)
+    )
 
 
 def _excludes_next_input(claim: InvocationWrite) -> bool:

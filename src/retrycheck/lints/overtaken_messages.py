@@ -1,6 +1,6 @@
 """Subscribers that acknowledge an early message in a way that the overtaken one invalidates."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import combinations
 from typing import NamedTuple
 
@@ -90,7 +90,7 @@ def iter_blind_statuses(
                     flow.resolve_value(call.values[p.name]) if isinstance(p, InputField) else p
                     for p in key
                 )
-                if _list_shared_dependencies(profile, name, call) or not flow.collect_fields(
+                if _list_shared_dependencies(profile, name, call, key) or not flow.collect_fields(
                     call.values[field] for field in fields
                 ):
                     continue
@@ -154,7 +154,7 @@ def _overwrites_status(
     flow, (step, column, value, status) = profile.get_data_flow(name), write
     known: dict[Expression, Scalar] = {RowColumn(column): stored_status, value: status}
     uses = flow.collect_uses(flow.list_conditions(step))
-    for read in _list_shared_dependencies(profile, name, step):
+    for read in _list_shared_dependencies(profile, name, step, step.key):
         if (
             not isinstance(read, Read)
             or (read.table, read.key) != (step.table, step.key)
@@ -174,14 +174,16 @@ def _overwrites_status(
     return step.index in collect_reached_steps(flow, known) and bool(is_admitted)
 
 
-def _list_shared_dependencies(profile: ServiceProfile, name: str, work: Step) -> list[Step]:
+def _list_shared_dependencies(
+    profile: ServiceProfile, name: str, work: Step, key: Iterable[Expression | None]
+) -> list[Step]:
     """Return the dependencies of `work` that another input of `name` can affect.
 
-    Those are statements on a table that it writes, other than an inbox, and calls that name a row.
+    Those are statements on a table that it writes, other than an inbox, and calls that name `key`.
     """
     flow, identity = profile.get_data_flow(name), profile.service.operations[name].input.identity
     tables = profile.footprints[name].written_tables
-    row_fields = flow.collect_fields(get_key(work) or get_expressions(work))
+    row_fields = flow.collect_fields(filter(None, key))
     return [
         step
         for step in flow.list_dependencies(work)

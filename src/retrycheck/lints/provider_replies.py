@@ -102,7 +102,7 @@ def iter_external_calls(
                 or (
                     invocation.can_run(call)
                     and all(
-                        identity <= _collect_key_fields(cell) or not _has_writer(chains, cell)
+                        identity <= _collect_key_fields(cell) or not _is_entity_state(chains, cell)
                         for cell in invocation.collect_tests(call)
                     )
                 )
@@ -111,7 +111,10 @@ def iter_external_calls(
             yield invocation, call
 
 
-def _has_writer(chains: Chains, cell: Cell) -> bool:
+def _is_entity_state(chains: Chains, cell: Cell) -> bool:
+    """A row without a writer, or with a literal key, is a setting that no input claims."""
+    if cell.key and all(isinstance(part, Constant) for part in cell.key):
+        return False
     service, _, table = cell.table.partition(".")
     return not table or bool(list_writers(chains.relations.profiles[service], table))
 

@@ -425,7 +425,8 @@ def iter_unraised_versions(chains: Chains, profile: ServiceProfile, name: str) -
         analysis = invocation.analysis
         for version, value in publish.values.items():
             uses = analysis.flow.collect_uses([value])
-            if len(uses) != 1 or not isinstance(read := analysis.flow.steps[min(uses)[0]], Read):
+            cells = {(get_step_target(analysis.flow.steps[i]), member) for i, member in uses}
+            if len(cells) != 1 or not isinstance(read := analysis.flow.steps[min(uses)[0]], Read):
                 continue
             counter = analysis.create_cell(read, min(uses).member)
             raises = [w for w in chains.list_writes(name) if w.cell == counter]

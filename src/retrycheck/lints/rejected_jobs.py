@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from retrycheck.analysis.continuations import map_effect_times
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.footprints import is_send
+from retrycheck.model.expressions import Constant
 from retrycheck.model.steps import Call, Publish, Return, Step, TableStatement
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
@@ -76,6 +77,7 @@ def _is_unchecked(relations: Relations, finder: RouteFinder, called: CalledStep)
             (isinstance(step, Call) and step.calls_operation)
             or (
                 isinstance(step, TableStatement)
+                and not all(isinstance(part, Constant) for part in step.key)
                 and any(n != called.operation for n, _ in profile.table_writers.get(step.table, ()))
             )
             for step in profile.get_data_flow(called.operation).list_dependencies(call)

@@ -8,6 +8,7 @@ from retrycheck.lints.repeated_work import list_marks
 from retrycheck.model.expressions import Binding, BindingMember, Expression, Fresh
 from retrycheck.model.steps import Call, Insert, Step, Update, get_expressions, get_step_target
 from retrycheck.relations.index import Relations
+from retrycheck.relations.skipped_work import can_do_work
 from retrycheck.schema.requirements import get_service_name
 
 
@@ -20,6 +21,7 @@ def is_relay(site: StepInstance) -> bool:
     return not any(
         attempt.can_reach(work) and not (poll and poll.table == get_step_target(work))
         for work in _list_other_work(attempt.flow, step)
+        if can_do_work(work, attempt.relations.externals)
     ) or step.index not in _collect_usual_steps(attempt)
 
 
@@ -35,12 +37,11 @@ def _list_other_work(flow: DataFlow, send: Step) -> list[Step]:
 
 
 def _can_report(flow: DataFlow, send: Step, work: Step) -> bool:
-    """Tell whether `send` depends on `work`, commits with it, or repeats one of its values."""
+    """Tell whether `send` depends on `work`, commits with its change, or repeats its data."""
     data = set(get_expressions(work)).difference(get_key(work))
-    is_about_input = bool(flow.collect_fields(get_expressions(work)))
     return (
-        (is_about_input and flow.depends_on(send, work))
-        or flow.share_transaction(send, work)
+        flow.depends_on(send, work)
+        or (flow.share_transaction(send, work) and not (isinstance(work, Insert) and not data))
         or not flow.collect_fields(data).isdisjoint(flow.collect_fields(get_expressions(send)))
     )
 

@@ -39,7 +39,7 @@ def iter_reread_amounts(
                         yield Hazard(name, "keeps_values", publish.topic, reason)
                         if "recoverability" in own.operation.opt_outs:
                             yield Hazard(name, "repeats_test", publish.topic, reason)
-                        return
+                        break
 
 
 def analyze_operation(profile: ServiceProfile, name: str) -> AccessAnalysis:

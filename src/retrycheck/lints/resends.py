@@ -74,6 +74,7 @@ from retrycheck.model.steps import (
     Read,
     Update,
     Write,
+    get_expressions,
     get_step_target,
     iter_steps,
 )
@@ -364,7 +365,11 @@ def _list_row_sends(profile: ServiceProfile, name: str, table: str) -> list[Publ
     statements = [s for s in flow.steps if isinstance(s, Read | Write) and s.table == table]
     key = flow.collect_fields(part for step in statements for part in step.key)
     stored = [v for s in statements if isinstance(s, Write) for v in get_assignments(s).values()]
-    write_count = sum(isinstance(step, Update) and not step.bookkeeping for step in flow.steps)
+    write_count = sum(
+        step.table == table or bool(flow.collect_fields(get_expressions(step)))
+        for step in flow.steps
+        if isinstance(step, Update) and not step.bookkeeping
+    )
     if write_count == 1 and any(isinstance(value, Constant | Binary) for value in stored):
         stored = []  # Beside a new status or count, a field can just record who asked.
     return [

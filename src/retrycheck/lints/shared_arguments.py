@@ -18,7 +18,7 @@ from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.lints.chains import Chains, Invocation, is_handoff
 from retrycheck.lints.effects import get_deduplication_key
 from retrycheck.lints.exclusions import CriticalSection, check_section
-from retrycheck.lints.unmonitored_reads import iter_sends
+from retrycheck.lints.unmonitored_reads import is_only_source, iter_sends
 from retrycheck.model.expressions import InputField
 from retrycheck.model.steps import Read, Step, get_expressions, get_step_target
 from retrycheck.relations.profiles import ServiceProfile
@@ -110,4 +110,4 @@ def _iter_dependent_work(
         for each in invocation.iter_writes():
             if each.write.kind == "increment" and not each.step.bookkeeping:
                 sources = collect_sources(flow, [get_assignments(each.step)[each.cell.column]])
-                yield from [(read, each.step)] * (sources == {use})
+                yield from [(read, each.step)] * is_only_source(flow, use, sources)

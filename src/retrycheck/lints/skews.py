@@ -95,7 +95,7 @@ def _is_read_under_lock(flow: DataFlow, check: Step, read: Step) -> bool:
 
 def _iter_use_pairs(flow: DataFlow) -> Iterator[tuple[Step, tuple[Use, Use], bool]]:
     """Yield each two uses that reach one piece of work, and whether one sum has both."""
-    found = set[tuple[tuple[Use, Use], bool]]()
+    found = set[tuple[str, tuple[Use, Use], bool]]()
     works = list(filter(is_marked_as_work, flow.steps))
     for step in (each for each in flow.steps if isinstance(each, If) or is_marked_as_work(each)):
         groups = [
@@ -106,10 +106,10 @@ def _iter_use_pairs(flow: DataFlow) -> Iterator[tuple[Step, tuple[Use, Use], boo
         groups.append((flow.collect_uses(getattr(step, "values", {}).values()), False))
         for group, is_sum in groups:
             for uses in combinations(sorted(group), 2):
-                work = next((w for w in works if w is step or flow.depends_on(w, step)), None)
-                if work is not None and (uses, is_sum) not in found:
-                    found.add((uses, is_sum))
-                    yield work, uses, is_sum
+                for work in (w for w in works if w is step or flow.depends_on(w, step)):
+                    if (key := (get_step_target(work), uses, is_sum)) not in found:
+                        found.add(key)
+                        yield work, uses, is_sum
 
 
 def _share_snapshot(flow: DataFlow, *reads: Step) -> bool:

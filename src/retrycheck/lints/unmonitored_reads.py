@@ -23,6 +23,7 @@ from retrycheck.model.steps import (
     Read,
     Write,
     get_expressions,
+    get_step_target,
 )
 from retrycheck.relations.profiles import ServiceProfile
 
@@ -114,6 +115,12 @@ def iter_read_backs(chains: Chains, profile: ServiceProfile, name: str) -> Itera
                     yield ReadBack(write, read, work)
 
 
+def is_only_source(flow: DataFlow, use: Use, sources: set[Use]) -> bool:
+    """Several branches can each read the column of `use` under one name."""
+    cells = {(get_step_target(flow.steps[index]), member) for index, member in sources}
+    return use in sources and len(cells) == 1
+
+
 def iter_sends(chains: Chains, flow: DataFlow, use: Use) -> Iterator[Call | Publish]:
     """Yield the work that sends `use`, other than a mirror of its row."""
     for step in filter(is_marked_as_work, flow.steps):
@@ -122,5 +129,5 @@ def iter_sends(chains: Chains, flow: DataFlow, use: Use) -> Iterator[Call | Publ
             if isinstance(step, Call) and not step.calls_operation:
                 if chains.relations.externals[step.target].idempotency in ("none", "by_key"):
                     yield from [step] * (use in sources)
-            elif sources == {use}:
+            elif is_only_source(flow, use, sources):
                 yield step

@@ -21,6 +21,7 @@ def iter_unrecorded_work(chains: Chains, profile: ServiceProfile, name: str) -> 
         for table in sorted(other.tested_tables - other.written_tables - footprint.written_tables):
             for reply in list_writers(profile, table):
                 is_informed = profile.footprints[reply].tested_tables & other.written_tables
+                is_informed &= profile.get_data_flow(reply).deciding_tables
                 if not is_informed and not profile.footprints[reply].is_request:
                     yield from _check_reply(chains, name, contender, reply, table)
 

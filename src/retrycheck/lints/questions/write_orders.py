@@ -1,6 +1,7 @@
 """Asks about work whose order a sender decides, and that its receivers can apply in another."""
 
 from collections.abc import Iterator, Mapping
+from itertools import islice, product
 from typing import NamedTuple
 
 from retrycheck.analysis.data_flows import DataFlow
@@ -87,8 +88,10 @@ def iter_overtaken_jobs(
 ) -> Iterator[Hazard]:
     """The job `name` belongs to a new row, and a later input from outside changes that row."""
     footprint = profile.footprints[name]
-    calls = (get_step_target(step) for step in footprint.steps if is_applied_call(relations, step))
-    if not footprint.input_channel.is_topic or (target := next(calls, None)) is None:
+    targets = [
+        get_step_target(step) for step in footprint.steps if is_applied_call(relations, step)
+    ]
+    if not (footprint.input_channel.is_topic and targets):
         return
     if not (contenders := _list_channel_contenders(relations, footprint.input_channel)[None]):
         return
@@ -96,11 +99,11 @@ def iter_overtaken_jobs(
         (get_service_name(reader), table)
         for reader in list_callees(relations, name)
         for table in get_profile(relations, reader).footprints[reader].tested_tables
+        if table in get_flow(relations, reader).deciding_tables
     }
     # Each has the same hazard, of which a report has only the first.
-    if contender := next(
-        (r for r in contenders if r.operation != name and not r.written & tested), None
-    ):
+    others = (r for r in contenders if r.operation != name and not r.written & tested)
+    for contender, target in product(islice(others, 1), targets):
         reason = (
             f"Its input waits in a queue while {contender.operation} can change the row of "
             f"{contender.table} and call {contender.external}, which leaves nothing that it tests. "

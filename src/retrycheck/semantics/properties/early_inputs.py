@@ -18,7 +18,7 @@ tables by a message.
 2. Running first, it returns, and never *handles* being early: by `abandoned`, by `rejected` (unless
    a subscriber or a compensation that calls it then only returns) after a test of a table
    that the other writes, by a write to that table or to
-   one that the other operation reads (apart from a shared inbox, and from an update of columns that
+   one that the other operation tests (apart from a shared inbox, and from an update of columns that
    no peer names), or by a step that it does not execute after the other input.
 
 The other input belongs to a peer that is neither a poller nor an operation that this one continues,
@@ -103,6 +103,7 @@ def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTabl
         if other.name != operation.name or not uses.has_private_rows(step.table)
     ]
     read_tables = {step.table for step in statements if step.binding is not None}
+    read_tables &= get_data_flow(other).deciding_tables
     inboxes = {step.table for step in uses.writes if _is_inbox_insert(other, step)}
     written_tables = {step.table for step in own.writes}
     awaited_tables = {
