@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from retrycheck.checker.engines import create_engine
 from retrycheck.checker.layers import FREE_FAILURE_LIMITS
+from retrycheck.model.facts import DELIVERIES
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
@@ -278,6 +279,38 @@ def test_counted_copies_have_the_violations_of_separate_inputs(seeds, monkeypatc
 def test_each_finding_replays(seeds):
     verdicts = {decide_model(generate_flow_model(seed, seed % 2)).verdict for seed in seeds}
     assert verdicts != {"unknown"}
+
+
+def declare_random_facts(document, rng):
+    """Give each subscriber and topic a value of the facts on delivery and order."""
+    runtime = document["runtime"]
+    for service, item in document["services"].items():
+        for name, operation in item["operations"].items():
+            if "subscribe" in operation:
+                facts = runtime["operations"].setdefault(f"{service}.{name}", {})
+                facts["delivery"] = rng.choice(["at_least_once", *DELIVERIES])
+                facts["after_failure"] = rng.choice(["block", "requeue"])
+                ordering = rng.choice(["total", "none", {"key": "order"}])
+                runtime["topics"][operation["subscribe"]] = {
+                    "ordering": ordering,
+                    "publish_order": "preserved",
+                }
+
+
+@pytest.mark.parametrize("seeds", list_seed_batches(16), ids=str)
+def test_verdict_holds_for_each_value_of_an_absent_fact(seeds):
+    compared_count = 0
+    for seed in seeds:
+        rng, document = random.Random(seed), generate_flow_model(seed)
+        declare_random_facts(document, rng)
+        declared = decide_model(document)
+        for section in document["runtime"].values():
+            for subject, facts in section.items():
+                section[subject] = {k: v for k, v in facts.items() if rng.random() < 0.7}
+        if declared.verdict != "unknown":
+            assert decide_model(document).verdict in (declared.verdict, "unknown"), seed
+            compared_count += 1
+    assert compared_count
 
 
 @pytest.mark.parametrize("seeds", list_seed_batches(32, 16), ids=str)

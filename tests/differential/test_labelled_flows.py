@@ -19,6 +19,9 @@ PATHS = [
     if re.search(r"^# expect [^. ]+/(invariants|once_per):", path.read_text(), re.MULTILINE)
 ]
 
+# These reasons also say that a condition can fail, beyond the bounds or against an `assume`.
+VIOLATION_TEXTS = ("inputs or more to pass the limit", "discards that very step")
+
 
 def decide_intents(loaded, path, **options):
     names = (name for name in read_expected_verdicts(path) if "." not in name)
@@ -52,6 +55,5 @@ def test_proof_is_lost_without_its_guards_and_keys(path):
         if (composition := task.slice.composition) and composition.table in proven_names:
             slice_ = disable_guards(edit_composition(task.slice, abstraction=None))
             result = check_task(replace(task, slice=slice_))
-            # Amounts of up to 10 need 101 roots to pass a limit of 1000.
-            assert result.findings or "inputs or more to pass the limit" in result.reason
+            assert result.findings or any(text in result.reason for text in VIOLATION_TEXTS)
     assert obligations

@@ -61,6 +61,12 @@ def test_flow_answers_for_a_call_only_if_a_repeat_can_break_it(flow, is_asked):
     assert ("psp/once_per" in get_obligations(run_model(loaded))) == is_asked
 
 
+def test_flow_whose_key_identifies_a_message_does_not_answer_for_a_call():
+    flow = {"invariant": "row.charged <= 1"}
+    loaded = build_model("{order_id: {namespace: messages}}", "order_id", flow)
+    assert get_obligations(run_model(loaded))["psp/once_per"].cause == "undeclared_intent"
+
+
 @pytest.mark.parametrize(("name", "is_assumed"), [(None, True), ("at_least_once", False)])
 def test_final_state_lists_that_a_caller_without_delivery_retries(name, is_assumed):
     document = yaml.safe_load((DIRECTORY / "declared_caller_gives_up_bug.yaml").read_text())

@@ -23,7 +23,9 @@ from retrycheck.analysis.footprints import is_send
 from retrycheck.checker.count_witnesses import CountSite, create_witness_slice, iter_count_sites
 from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.layers import LayeredSearch
+from retrycheck.checker.limit_tests import collect_limit_tests
 from retrycheck.checker.unguarded_slices import disable_guards
+from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     Binary,
     Constant,
@@ -32,11 +34,11 @@ from retrycheck.model.expressions import (
     iter_nodes,
     join_conditions,
 )
-from retrycheck.model.steps import iter_steps
+from retrycheck.model.steps import iter_steps, map_iterations
 from retrycheck.planner.intent.needed_bounds import MAX_RAISED_FAULT_BOUND, MAX_RAISED_INPUT_BOUND
 from retrycheck.semantics.properties.checks import list_operations
 from retrycheck.slices.root_lists import Sources, create_root_list, list_sources, replace_root_lists
-from retrycheck.slices.searches import SearchResult, number_composed_marks
+from retrycheck.slices.searches import REACH_KINDS, SearchResult, number_composed_marks
 from retrycheck.slices.slices import RootList, Slice
 
 # The search within low limits ends before it reaches a longer list.
@@ -50,6 +52,11 @@ class NeededLists(NamedTuple):
 
     required: tuple[RootList, ...]
     optional: tuple[RootList, ...]
+
+
+class _Condition(NamedTuple):
+    counters: set[str]
+    limits: list[CounterLimit]
 
 
 class LowBoundsError(Exception):
@@ -90,28 +97,32 @@ class _ListFinder:
             self._reached_marks[sources].update(record.summary.reached_steps)
         counters, before = slice_.tables[self._composition.table], self._composition.before
         conditions = (*counters.invariant, *counters.final_state)
-        self._limits = list_counter_limits(conditions, before)
-        self._related_counters = [_collect_columns(condition) for condition in conditions] + [
-            {name} | _collect_columns(item) for name, items in before.items() for item in items
+        self._conditions = [
+            _Condition(_collect_columns(item), list_counter_limits([item], {}))
+            for item in conditions
+        ] + [
+            _Condition({name} | _collect_columns(item), list_counter_limits([], {name: [item]}))
+            for name, items in before.items()
+            for item in items
         ]
-        tested = set[str]().union(*self._related_counters)
+        tested = set[str]().union(*(condition.counters for condition in self._conditions))
         self._sites = [site for site in iter_count_sites(slice_) if site.counted.counter in tested]
         self._pair_fault_limit = max(0, self._composition.fault_bound - 1)
 
     def add_lists(self, is_final: bool) -> None:
         """With `is_final`, a count must be part of a final state that meets `assume`."""
         pairs = [(s, setup) for s in self._sites for setup in self._find_setups(s, is_final)]
-        for site, setup in pairs:
+        for _, setup in pairs:
             self._add_list(self._required, setup, self._composition.fault_bound)
-            for limit in self._limits:
-                self._cover_limit(limit, site, setup, is_final)
+        for condition in self._conditions:
+            self._cover_condition(condition, pairs, is_final)
         for (site, setup), (other, other_setup) in combinations_with_replacement(pairs, 2):
             counters = {site.counted.counter, other.counted.counter}
-            if any(counters <= related for related in self._related_counters):
+            if any(counters <= condition.counters for condition in self._conditions):
                 self._cover_pair(site, setup, other, other_setup, is_final)
-        # A send can be a longer way to a count whose own setup is short.
+        # A send, or a branch behind a limit, can be a longer way to a count with a short setup.
         setups = {setup for _, setup in pairs}
-        for longer, setup in product(sorted(set(self._iter_send_setups()) - setups), setups):
+        for longer, setup in product(sorted(set(self._iter_path_setups()) - setups), setups):
             for total in (_add_sources(longer, setup), _add_sources(longer, longer)):
                 self._add_list(self._optional, total, self._pair_fault_limit)
 
@@ -152,14 +163,38 @@ class _ListFinder:
             )
         return _select_smallest(setups)
 
-    def _list_marking_setups(self, operation: str, step_index: int) -> list[Sources]:
-        mark = self._marks[operation, step_index, "performed"]
+    def _list_marking_setups(
+        self, operation: str, step_index: int, kind: str = "performed"
+    ) -> list[Sources]:
+        mark = self._marks[operation, step_index, kind]
         return _select_smallest(s for s, marks in self._reached_marks.items() if mark in marks)
 
-    def _iter_send_setups(self) -> Iterator[Sources]:
+    def _iter_path_setups(self) -> Iterator[Sources]:
         for name, operation in self._operations.items():
-            for step in filter(is_send, iter_steps(operation.steps)):
-                yield from (s for s in self._list_marking_setups(name, step.index) if len(s) > 1)
+            limit_tests = collect_limit_tests(self._slice, operation)
+            for step in iter_steps(operation.steps):
+                for kind in REACH_KINDS if is_send(step) or step.index in limit_tests else ():
+                    setups = self._list_marking_setups(name, step.index, kind)
+                    yield from (setup for setup in setups if len(setup) > 1)
+
+    def _cover_condition(
+        self, condition: _Condition, pairs: Sequence[tuple[CountSite, Sources]], is_final: bool
+    ) -> None:
+        """A condition can fail only once each of its counters has counted."""
+
+        def iter_setups(counters: set[str]) -> Iterator[tuple[Sources, ...]]:
+            setups = ({s for site, s in pairs if site.counted.counter == n} for n in counters)
+            return product(*sorted(map(sorted, filter(None, setups))))
+
+        limits = [limit for limit in condition.limits if not limit.is_equation]
+        for setups in iter_setups(condition.counters) if limits else ():
+            if len(setups) > 2:
+                self._add_list(self._required, _unite_sources(*setups), 0)
+                self._add_list(self._optional, _add_sources(*setups), 0)
+        for limit, (site, setup) in product(limits, pairs):
+            for sources, fault_limit in self._iter_limit_lists(limit, site, setup, is_final):
+                for others in iter_setups(condition.counters - limit.factors.keys()):
+                    self._add_list(self._required, _unite_sources(sources, *others), fault_limit)
 
     def _cover_pair(
         self,
@@ -179,18 +214,20 @@ class _ListFinder:
         if needed := self._find_unguarded_roots([site, other], witness, candidates, is_final):
             self._add_list(self._required, needed, self._pair_fault_limit)
 
-    def _cover_limit(
+    def _iter_limit_lists(
         self, limit: CounterLimit, site: CountSite, setup: Sources, is_final: bool
-    ) -> None:
-        """Cover the counts of `site` that pass `limit`, if they are more than two."""
-        needs = _list_needed_counts(limit, site, self._sites)
+    ) -> Iterator[tuple[Sources, int]]:
+        """Yield the roots and faults with which `site` passes `limit`, if two counts cannot."""
+        fault_bound, input_bound = self._composition.fault_bound, self._composition.input_bound
+        needs = _list_needed_counts(limit, site, self._sites, input_bound)
         count = max((needed for _, needed in needs), default=0)
         if count <= 2:
             return
-        fault_bound, input_bound = self._composition.fault_bound, self._composition.input_bound
         repeat, subject = _create_minimum(site.witness, 2), f"`{site.counted.counter}` needs"
+        if isinstance(site.counted.amount, Constant):
+            _check_item_count(self._operations[site.operation], site, count)
         if count - 1 <= max(MAX_RAISED_FAULT_BOUND, fault_bound):
-            self._add_list(self._required, setup, count - 1)
+            yield setup, count - 1
         elif self._can_repeat_by_faults(site, repeat, setup, is_final):
             raise LowBoundsError(_describe_bound(subject, count - 1, "faults"))
         if count > max(MAX_RAISED_INPUT_BOUND, input_bound):
@@ -199,14 +236,16 @@ class _ListFinder:
                 raise LowBoundsError(_describe_bound(subject, count, "inputs"))
             return
         total = _add_sources(*[setup] * count)
-        if total not in self._covered:
+        if total in self._covered:
+            yield total, 0
+        else:
             self._add_list(self._optional, total, 0)
             witness = join_conditions(_create_implication(site, *need) for need in needs)
             candidates = [
                 s for s in _list_parts(total, (setup,)) if len(s) >= len(setup) + count - 1
             ]
             if needed := self._find_unguarded_roots([site], witness, candidates, is_final):
-                self._add_list(self._required, needed, max(0, fault_bound - count + 1))
+                yield needed, max(0, fault_bound - count + 1)
 
     def _can_repeat_by_faults(
         self, site: CountSite, repeat: Expression, setup: Sources, is_final: bool
@@ -263,16 +302,18 @@ def _create_lists(items: Iterable[tuple[Sources, int]]) -> tuple[RootList, ...]:
 
 
 def _list_needed_counts(
-    limit: CounterLimit, site: CountSite, sites: Sequence[CountSite]
+    limit: CounterLimit, site: CountSite, sites: Sequence[CountSite], input_bound: int
 ) -> list[tuple[tuple[str, ...], int]]:
     """Return how often `site` must count to pass `limit`, if a set of counters has counted once.
 
     The first set is empty, and stands for the largest single count of an opposite counter.
-    `counted_amounts.py` covers a site whose amount is no literal.
+    If its amount is no literal, `counted_amounts.py` requires that `input_bound` counts suffice.
     """
     weight = limit.get_weight(site.counted)
-    if limit.is_equation or weight <= 0 or not isinstance(site.counted.amount, Constant):
+    if weight <= 0:
         return []
+    if not isinstance(site.counted.amount, Constant):
+        return [((), input_bound)]
     opposite = Counter[str]()
     for other in sites:
         if other.counted.counter != site.counted.counter:
@@ -290,6 +331,18 @@ def _list_needed_counts(
         ((), count_repeats(max(opposite.values(), default=0))),
         *((subset, count_repeats(sum(opposite[name] for name in subset))) for subset in subsets),
     ]
+
+
+def _check_item_count(operation: Operation, site: CountSite, count: int) -> None:
+    """A loop could pass the limit alone, with a longer list."""
+    steps = map_iterations(operation.steps)
+    for iteration in steps.get(site.step_index, ()) if site.step_index is not None else ():
+        if len(operation.input.lists[iteration.field].elements) < count:
+            raise LowBoundsError(
+                f"The search found no violation, but the counter `{site.counted.counter}` needs a "
+                f"list of {count} elements to pass the limit in its condition. Give "
+                f"{operation.name} `bounds: {{items: {count}}}`."
+            )
 
 
 def _create_implication(site: CountSite, counters: Iterable[str], count: int) -> Expression:
@@ -315,6 +368,10 @@ def _collect_columns(condition: Expression) -> set[str]:
 
 def _add_sources(*lists: Sources) -> Sources:
     return tuple(sorted(source for sources in lists for source in sources))
+
+
+def _unite_sources(*lists: Sources) -> Sources:
+    return tuple(sorted(reduce(Counter.__or__, map(Counter, lists)).elements()))
 
 
 def _includes(sources: Sources, part: Sources) -> bool:

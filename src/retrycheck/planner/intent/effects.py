@@ -30,7 +30,8 @@ def ask_for_declaration(view: RunView, goal: IntentGoal) -> IntentVerdict | None
         return None
     lines = _suggest_declaration(view, goal.name, calls)
     names = " or ".join(goal.covering_flows)
-    remark = f" {names} needs an upper limit on what the call counts, such as `row.COUNTER <= 1`."
+    remark = f" {names} needs an upper limit on what the call counts for one entity, such as "
+    remark += "`row.COUNTER <= 1`."
     remark = f" The flow{remark}" * bool(names)
     questions = (
         OpenQuestion(
@@ -56,7 +57,15 @@ def _is_covered(view: RunView, goal: IntentGoal, call: ExternalCall) -> bool:
         for limit in list_counter_limits((*flow.invariant, *flow.final_state), flow.before)
         for count in counts
         if (count.index, count.flow) == (call.step.index, name)
+        if not any(_identifies_message(view, call, part) for part in count.key)
     )
+
+
+def _identifies_message(view: RunView, call: ExternalCall, value: Expression) -> bool:
+    profile = view.get_profile(call.operation)
+    fields = profile.service.operations[call.operation].input.fields
+    resolved = profile.get_data_flow(call.operation).resolve_operand(value)
+    return isinstance(resolved, InputField) and fields[resolved.name].is_message_identifier
 
 
 def decide_once_per(view: RunView, goal: IntentGoal) -> IntentVerdict:
@@ -105,14 +114,13 @@ def _name_call(
     """Return the call with its values, or else a clause that says why it has none."""
     plan = view.get_plan(call.operation)
     flow = plan.profile.get_data_flow(call.operation)
-    fields, premises = plan.profile.service.operations[call.operation].input.fields, set()
+    premises = set()
     for name, value in zip(names, values, strict=True):
         if value is None:
             return f"has no {name}, neither in its `values` nor in its input"
         if _is_generated(view, call.operation, flow, value):
             return f"has a {name} that each attempt generates anew"
-        resolved = flow.resolve_operand(value)
-        if isinstance(resolved, InputField) and fields[resolved.name].is_message_identifier:
+        if _identifies_message(view, call, value):
             return f"has a {name} of the namespace `messages`, which identifies no entity"
         needed = collect_value_premises(plan, call, value)
         if needed is None:

@@ -1,0 +1,12 @@
+# The repair of: three redeliveries take an unguarded payout of at most 30 past its limit.
+# expect payout/invariants: proven
+externals:
+  bank: {idempotency: by_key}
+flows:
+  payout: {key: claim_id, counters: [paid], invariant: row.paid <= 100, covers: bank, bounds: {inputs: 4}}
+services:
+  claims:
+    operations:
+      pay:
+        request: {fields: {claim_id: string, amount: {int: {min: 1, max: 30}}}, identity: claim_id}
+        steps: {call: bank, key: input.claim_id, counts: {payout.paid: {key: input.claim_id, amount: input.amount}}}
