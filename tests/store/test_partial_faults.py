@@ -15,7 +15,11 @@ import pytest
 from psycopg import sql
 
 from retrycheck.service.replicated.gate import DatabaseState, NodeStatus, Position
-from retrycheck.service.replicated.resignation import has_successor, is_found_unfit
+from retrycheck.service.replicated.resignation import (
+    UnfitnessDetector,
+    has_successor,
+    is_found_unfit,
+)
 from tests.support.cluster import is_running, wait_until
 from tests.support.replicated_store import (
     INDEXES,
@@ -274,6 +278,15 @@ SHARED_SUSPICION = SUSPICION | {"is_suspicion_shared": True}
 def test_leader_resigns_only_if_two_voters_suspect_it(peer_fields, is_unfit):
     peers = [create_status(**fields) for fields in peer_fields]
     assert is_found_unfit(create_status(is_primary=True), "node0", peers) == is_unfit
+
+
+def test_report_of_one_standby_for_both_must_outlast_its_next_pass():
+    own, shared = create_status(is_primary=True), [create_status(**SHARED_SUSPICION)]
+    detector = UnfitnessDetector("node0")
+    reports = [(0, shared), (5, shared), (6, [create_status()]), (9, shared), (17, shared)]
+    decisions = [detector.must_resign(own, peers, now) for now, peers in reports]
+    assert decisions == [False, False, False, False, True]
+    assert UnfitnessDetector("node0").must_resign(own, shared * 2, 0)
 
 
 def test_only_the_older_primary_has_a_successor_and_only_if_it_can_join_again():

@@ -176,6 +176,7 @@ class Membership:
         self._no_voter_timer = _ConditionTimer()
         self._start_timer = _ConditionTimer()
         self._version_timer = _ConditionTimer()
+        self._unfitness_detector = resignation.UnfitnessDetector(settings.member.name)
 
     async def run(self, etcd_member: EtcdMember | None) -> None:
         """Serve until `RestartNeededError`, in the generation of `etcd_member` if there is one."""
@@ -541,7 +542,7 @@ class Membership:
         if problem and not leader_name and not await self._can_suspect_without_key(peers):
             problem = None
         await self._suspect_leader(name, problem, is_silent, peers)
-        if resignation.is_found_unfit(own, self._settings.member.name, peers):
+        if self._unfitness_detector.must_resign(own, peers, time.monotonic()):
             raise RestartNeededError(resignation.UNFIT_REASON)
         self._detect_deadlock(leader is None and len(peers) == len(self._settings.peers), peers)
 
