@@ -27,6 +27,8 @@ beside an entry holds its experiment or its losing design.
 - [Keys that are read from a mapping table](looked-up-keys.md)
 - [Work that no execution reaches, and two other wrong passes of the gate](unreachable-work.md)
 - [The outcome that a duplicate hides](hidden-outcome-of-a-duplicate.md)
+- [No unrelated step may turn a faulty design into a proof](unrelated-steps.md)
+- [Checking a construct also as it would be written out](written-forms.md)
 
 ## The language
 
@@ -47,6 +49,7 @@ beside an entry holds its experiment or its losing design.
 - [Flows settle hazards](flows-settle-hazards.md)
 - [Questions that `once_per` cannot ask](questions-about-operations.md)
 - [A counterexample of a flow is drawn by service](diagrams-of-flows.md)
+- [Proofs of flows that no search could have broken](vacuous-proofs-of-flows.md)
 
 ## Rules and the choice of an engine
 
@@ -112,6 +115,8 @@ beside an entry holds its experiment or its losing design.
 - [The server enforces a project's policy](policies-and-approvals.md)
 - [The graph of a model, and the impact of a change](graph-and-impact.md)
 - [The map draws the edges of one node at a time](map-of-services.md)
+- [Comparing the work of two models](comparing-work.md)
+- [An unfinished base](unfinished-base.md)
 
 ## Servers and scheduling
 
@@ -131,6 +136,7 @@ beside an entry holds its experiment or its losing design.
 - [The transport between nodes](node-transport.md)
 - [The slowest answers under faults](stalls-under-faults.md)
 - [Outdated results and releases](outdated-results-and-releases.md)
+- [Deadlines and memory are enforced from outside](enforced-deadlines.md)
 
 ## The partitioned search
 
@@ -155,6 +161,8 @@ beside an entry holds its experiment or its losing design.
 - [Two stale answers of the store](stale-answers-of-the-store.md)
 - [Connection poolers](connection-poolers.md)
 - [An independent test of the store](store-independent-test.md)
+- [How many replicated stores the tests run at once](concurrent-stores-in-tests.md)
+- [One rule for which store a server may serve](which-store-a-server-may-serve.md)
 
 ## Workloads and measurements
 
@@ -278,6 +286,7 @@ beside an entry holds its experiment or its losing design.
 - [Two operations passed one test](bug-deferred-write-two-entry-points.md)
 - [Protections that only looked like ones](bug-deferred-write-weak-retest.md)
 - [Erased value variants](bug-erased-value-variants.md)
+- [An exit, a second send or a mark hid a race](bug-exit-or-mark-hides-race.md)
 - [A cache that is cleared before the write](bug-invalidation-before-write.md)
 - [Two transactions each missed the other's row](bug-join-by-missed-updates.md)
 - [A correct join of three messages is unknown](bug-join-of-three.md)
@@ -306,8 +315,8 @@ beside an entry holds its experiment or its losing design.
 - [An operation that reaches a provider through a callee drops out of `serialization`](bug-serialization-through-adapter.md)
 - [Sibling changes tested status](bug-sibling-changes-tested-status.md)
 - [Races on two rows without a conflicting write](bug-skews.md)
-- [An older projection overwrote a newer one](bug-stale-projection.md)
 - [Projections with a `where`, a delete or a message](bug-stale-projection-variants.md)
+- [An older projection overwrote a newer one](bug-stale-projection.md)
 - [A stale answer made a subscriber skip its work](bug-stale-query-loses-shipment.md)
 - [Stale read through a provider](bug-stale-read-through-provider.md)
 - [A lost update was proven race free if the value passed through a row](bug-stale-value-through-row.md)
@@ -349,6 +358,8 @@ beside an entry holds its experiment or its losing design.
 - [Expiry sweeper hides loss](bug-expiry-sweeper-hides-loss.md)
 - [Two inputs that did the same work were disproven](bug-false-alarm-shared-work.md)
 - [Final state and a job through the outbox](bug-final-state-outbox-job.md)
+- [A free choice, an open value or a limit excused a loss](bug-free-choice-excuses-loss.md)
+- [A stored or sent decline counted as tested](bug-ignored-decline-behind-other-work.md)
 - [Ignored miss variants](bug-ignored-miss-variants.md)
 - [Job before commit behind a callee, a forwarder or its own handler](bug-job-before-commit-behind-routes.md)
 - [A pickup that arrived after its delivery lost its fee](bug-later-stage-skips-work.md)
@@ -357,6 +368,7 @@ beside an entry holds its experiment or its losing design.
 - [An edit changed what a mark claims](bug-mark-claims-other-steps.md)
 - [A cycle of messages behind inboxes](bug-message-cycle-behind-inbox.md)
 - [A write after a miss on the same table lost an update](bug-miss-decides-same-table.md)
+- [Proofs listed assumptions that the model's own steps break](bug-model-breaks-assumption.md)
 - [The name of a field let a loss be proven](bug-names-decide-losses.md)
 - [Query answers no after fault](bug-query-answers-no-after-fault.md)
 - [Rejected input is shipped](bug-rejected-input-is-shipped.md)
@@ -364,8 +376,8 @@ beside an entry holds its experiment or its losing design.
 - [Result hides lost work](bug-result-hides-lost-work.md)
 - [Retry topic shares inbox](bug-retry-topic-shares-inbox.md)
 - [Under `atomic`, one loss hid another](bug-second-loss-under-atomic.md)
-- [Shared inbox](bug-shared-inbox.md)
 - [Shared inbox variants](bug-shared-inbox-variants.md)
+- [Shared inbox](bug-shared-inbox.md)
 - [Stuck on null column](bug-stuck-on-null-column.md)
 - [Subscriber rejects](bug-subscriber-rejects.md)
 - [Sweeper behind a callee](bug-sweeper-behind-callee.md)
@@ -381,26 +393,33 @@ beside an entry holds its experiment or its losing design.
 
 ## Bugs: other verdicts
 
+- [An accepted finding skipped every later check](bug-accept-skips-later-checks.md)
 - [Callee never late](bug-callee-never-late.md)
 - [A caller waited for its own serial member](bug-callee-on-callers-member.md)
 - [Direction of a callee's version guard](bug-callee-version-direction.md)
+- [The search of several services lacked executions that the semantics has](bug-composed-search-lacked-executions.md)
 - [A conditional insert of literals was taken for a default](bug-conditional-insert-in-transaction.md)
+- [Message types, indexes and dead letters hid faults](bug-constructs-hide-faults.md)
 - [The interpreter measured progress against expired rows](bug-counter-rows-after-expiry.md)
 - [An unconfirmed finding did not replay](bug-doubted-trace-does-not-replay.md)
 - [An entity that is named like a request](bug-entity-named-like-request.md)
 - [Deleting a fact disproved a proof](bug-fact-removal-disproves.md)
+- [A contradicted fact, an unlisted fact and misleading advice](bug-facts-and-advice-of-flows.md)
 - [False alarms across operations](bug-false-alarms-across-operations.md)
 - [A full-width or invisible character turns a reference into a literal](bug-full-width-word-is-literal.md)
 - [Insert conflicts with own insert](bug-insert-conflicts-with-own-insert.md)
 - [A result never equalled a number](bug-int-result-never-equal.md)
 - [`bounds: {items: 3}` on a subscriber crashed the run](bug-items-of-one-operation.md)
+- [Five faults between operations had no lint](bug-lints-miss-direct-forms.md)
 - [A rule proves a faulty design at `bounds: {inputs: 1}`](bug-low-bounds-weaken-a-rule.md)
+- [Lowerings disproved correct designs](bug-lowerings-disprove-correct-designs.md)
 - [Own conflicts, rejected jobs, lookups and null rows](bug-own-conflicts-and-null-rows.md)
 - [Peer field types](bug-peer-field-types.md)
 - [A poller kept its member when its routing column changed](bug-poller-routing-column-changes.md)
 - [A poller with more stages than inputs](bug-poller-stages-beyond-capacity.md)
 - [Poller's condition ignored in sent values](bug-poller-where-ignored.md)
 - [Two presets implied `at_most_once`](bug-presets-at-most-once.md)
+- [Presets and statements contradicted the defaults of their systems](bug-presets-contradict-defaults.md)
 - [Deleting a fact turned an unknown into a disproof](bug-publisher-doubt-needs-fact.md)
 - [A counter that each attempt creates anew hides an input that never completes](bug-recreated-counter-is-progress.md)
 - [A violation was refuted without a setup input](bug-refutation-without-setup-input.md)
@@ -409,24 +428,52 @@ beside an entry holds its experiment or its losing design.
 - [A check crashed on two subscribers that inspect a result](bug-result-field-of-one-subscriber.md)
 - [A result was never null](bug-result-null-test.md)
 - [Two results were never equal](bug-results-never-equal.md)
+- [Several senders outlasted a retention](bug-retention-and-several-senders.md)
 - [The three faulty designs that docs/proven.md listed](bug-rows-of-proven-md.md)
 - [Segments do not join](bug-segments-do-not-join.md)
 - [Sender breaks list type](bug-sender-breaks-list-type.md)
 - [Sent null missed](bug-sent-null-missed.md)
 - [Sequence per row](bug-sequence-per-row.md)
 - [A row that enables a peer](bug-setup-row-of-peer.md)
+- [Early and late signals were proven](bug-signals-early-and-late.md)
 - [Snapshot sends null](bug-snapshot-sends-null.md)
 - [Stale unknown after new fact](bug-stale-unknown-after-new-fact.md)
 - [A comparison of strings in a resent call gave no verdict](bug-string-order-in-resent-call.md)
 - [`+1` and `attempt` load as constants](bug-typed-increment-and-attempt-are-constants.md)
+- [A wait outlasted the retry window of its workflow](bug-wait-outlasts-retry-window.md)
 - [An operation with the wrong lock dropped out of `serialization`](bug-wrong-lock-name-is-no-peer.md)
 
 ## Bugs: the gate, projects and commands
 
+- [Bug: an `accept` or a known finding excused more than itself](bug-accept-hides-other-findings.md)
+- [A copy with a YAML anchor stays in the head](bug-anchored-copy-blocks-owner.md)
 - [Api equalities](bug-api-equalities.md)
+- [Bug: an approval passed a rollout that was never checked](bug-approval-skips-rollout.md)
+- [Bug: an approval covered other tiers, later receivers and unfinished checks](bug-approvals-cover-too-much.md)
 - [Passwords, closed pipes, the GitLab label, and what `audit` and a proof omitted](bug-command-messages.md)
 - [A token exceeded its component](bug-component-scope.md)
+- [`conform` accepts a session lock of another connection](bug-conform-accepts-foreign-lock.md)
+- [`conform` accepts an index that merges keys or enforces nothing](bug-conform-accepts-unfit-index.md)
+- [`conform` drops the effects of some queries](bug-conform-drops-query-effects.md)
+- [The annotations and the SARIF of `conform` miss their files](bug-conform-formats-miss-locations.md)
+- [`retrycheck_otel` records transactions that do not exist, and misses others' ends](bug-conform-helper-misses-transactions.md)
+- [`conform` ignores code that changes a table from elsewhere](bug-conform-ignores-indirect-writers.md)
+- [`conform` does not compare the key of an insert](bug-conform-ignores-insert-key.md)
+- [`conform` never compares the table of an outbox](bug-conform-ignores-outbox-table.md)
+- [`conform` does not compare a poller's query](bug-conform-ignores-poll-condition.md)
+- [`conform` ignores when a span ends](bug-conform-ignores-span-ends.md)
+- [`import` moves a write of another connection into the transaction](bug-conform-import-moves-write.md)
+- [`conform` keeps an index that a migration has dropped](bug-conform-keeps-dropped-index.md)
+- [A column named `engine` makes `conform` read PostgreSQL as MySQL](bug-conform-misdetects-mysql.md)
+- [`conform` accepts statements with indirect effects](bug-conform-misses-indirect-drifts.md)
+- [`conform` misses a MySQL engine without transactions](bug-conform-misses-mysql-engine.md)
+- [An array that is not required never conforms](bug-conform-optional-array.md)
+- [`conform` skips a forward migration](bug-conform-skips-forward-migration.md)
+- [An `int` conforms with a timestamp or a `real`](bug-conform-skips-other-types.md)
+- [`conform` compares only one of two messages with one name](bug-conform-skips-second-message.md)
+- [`conform` credits an isolation level that the database ignores](bug-conform-trusts-void-isolation.md)
 - [A converted base report switched off the test for weakenings](bug-converted-base-report.md)
+- [A copy adds trusted members to another component's declaration](bug-copy-adds-trusted-members.md)
 - [Edits passed behind a known hazard, a known duplicate or an exempt send](bug-edit-behind-hazard-or-exempt-send.md)
 - [An edit of a correct step passed behind a known finding](bug-edit-behind-known-finding.md)
 - [`pull --run ''` printed a traceback](bug-empty-run-identifier.md)
@@ -439,22 +486,33 @@ beside an entry holds its experiment or its losing design.
 - [The gate passed work behind existing marks, skipped checks and known findings](bug-gate-exempt-paths-and-skipped-checks.md)
 - [The gate passed work behind existing lossy relays, and edits of exempt sends](bug-gate-lossy-relays-and-exempt-sends.md)
 - [A double charge passed against an outdated base](bug-gate-outdated-bases.md)
+- [Bug: the gate passed deleted work and lost protections](bug-gate-passes-deleted-work.md)
 - [Gate renames](bug-gate-renames.md)
+- [The GitHub jobs expose the publishing token, and miss two events](bug-github-jobs-miss-events.md)
+- [Bug: a further case in a long `match` crashed the gate](bug-long-match-crashes-gate.md)
 - [The model's hash, and the reports of earlier releases](bug-model-hash.md)
 - [A new publisher, or the holder of a fact, weakened the checks of another component](bug-new-publisher-takes-over.md)
 - [An earlier client passed faulty edits, and `submit --base` was refused during an upgrade](bug-outdated-client-passes-edits.md)
 - [Pending blocks other teams](bug-pending-blocks-other-teams.md)
 - [An edit passed against the outdated files of a pending component](bug-pending-component-passes-gate.md)
+- [One pending user of a shared procedure blocks every team](bug-pending-procedure-user-blocks-all.md)
 - [A subscriber in pending files was not seen](bug-pending-subscriber-unseen.md)
 - [A third pending component blocks a pair](bug-pending-third-blocks-pair.md)
 - [A known duplicate or hazard hid new work](bug-receiver-behind-known-duplicate.md)
+- [A new type that an operation sends to itself passed the gate](bug-release-sends-new-type-to-itself.md)
 - [A plain rename failed the gate beside an unknown](bug-rename-beside-unknown.md)
 - [Pure renames failed the gate](bug-rename-fails-gate.md)
+- [A repeated approval was confirmed and not saved](bug-repeated-approval-was-dropped.md)
 - [The report showed wrong verdicts and counts](bug-report-display.md)
+- [Bug: the rollout missed a merged pool, a switched topic of dead letters, and literals against a report](bug-rollout-misses-pools-and-dead-letters.md)
+- [A component takes a reserved service in two publications](bug-service-taken-by-a-table.md)
+- [Bug: a check that did not finish hid its dependencies, and an accepted finding](bug-skipped-check-hides-dependencies.md)
 - [One step was taken for another](bug-step-pairing.md)
 - [The test of a submission's base fails after another test of its file](bug-test-of-a-base-depends-on-test-order.md)
 - [The token of one component could block the publications of another](bug-token-blocks-other-components.md)
 - [An upgrade invalidates a head](bug-upgrade-invalidates-head.md)
+- [Bug: a valid component stayed pending, and a used key ignored the revision](bug-valid-component-stays-pending.md)
+- [Bug: the listing, the status and the pages contradicted the command](bug-views-contradict-exit-code.md)
 - [Work moved out of the checks, and the gate passed](bug-work-moves-out-of-checks.md)
 
 ## Bugs: servers, workers and searches
@@ -462,6 +520,7 @@ beside an entry holds its experiment or its losing design.
 - [A cancelled search left its segments](bug-cancel-leaves-segments.md)
 - [A cancellation restarted an equal run](bug-cancel-restarts-equal-run.md)
 - [During a cold start, large runs blocked small ones](bug-cold-start-blocks-small-runs.md)
+- [A burst below the limit on connections is reset](bug-connection-burst-is-reset.md)
 - [Searches with a continuation never ended](bug-continuation-blocks-every-run.md)
 - [A crash of PostgreSQL during an inspection lost confirmed runs](bug-crash_in_inspection_loses_runs.md)
 - [A server that was cut from the store kept its workers](bug-cut-server-keeps-workers.md)
@@ -469,6 +528,7 @@ beside an entry holds its experiment or its losing design.
 - [An excluded worker with a stalled disk blocked later epochs](bug-excluded-worker-blocks-epoch.md)
 - [Failing checkpoints go unnoticed](bug-failing-checkpoints-go-unnoticed.md)
 - [Forwarded field crashes the run](bug-forwarded-field-crashes-run.md)
+- [A full disk makes a search that is short of memory wait](bug-full-worker-disk-stalls-search.md)
 - [Two values beyond a word of the kernel](bug-kernel-word-limits.md)
 - [A verdict at the limit on states depended on timing](bug-limit-races-with-violation.md)
 - [Memory fault is cached](bug-memory-fault-is-cached.md)
@@ -476,6 +536,7 @@ beside an entry holds its experiment or its losing design.
 - [New run decided by old release](bug-new-run-decided-by-old-release.md)
 - [The long run after a publication was omitted](bug-no-long-run-after-publication.md)
 - [The death of a server cost a run its answer](bug-one-fault-costs-the-answer.md)
+- [One server's invalid certificate fails half of all submissions](bug-one-invalid-certificate.md)
 - [Three stalls of the service that stay open](bug-open-service-stalls.md)
 - [The collapse under overload](bug-overload-collapse.md)
 - [A partitioned leaf at a kernel limit dropped the rest of its task](bug-partitioned-limit-drops-cubes.md)
@@ -486,11 +547,14 @@ beside an entry holds its experiment or its losing design.
 - [A closed rejection was reported again](bug-rejection-finding-crashes.md)
 - [A scenario of the promise checker starves in its own load](bug-scenario-starves-in-load.md)
 - [The cold load of the only planner blocked small runs](bug-single-planner-blocks-small-runs.md)
+- [A slow clock reordered publications](bug-slow-clock-reordered-publications.md)
 - [A model of 30 lines with a poller got no answer](bug-small-models-without-answer.md)
 - [A small run waited behind a backlog](bug-small-run-waits-behind-backlog.md)
 - [A refusal of the solver ended the search](bug-solver-refusal-ends-search.md)
 - [A stalled disk blocked a partitioned search](bug-stalled-disk-blocks-search.md)
+- [A server that started into a loss hid its metrics](bug-starting-server-hid-its-metrics.md)
 - [Overload over TLS](bug-tls-overload.md)
+- [Bug: an unfinished base delayed every pull request, and failed comments](bug-unfinished-base-delays-edits.md)
 - [Unrealized rows slow a check](bug-unrealized-rows-slow-check.md)
 - [An upgrade in place strands the workers](bug-upgrade-strands-workers.md)
 - [Waits without a limit](bug-waits-without-a-limit.md)
@@ -498,25 +562,34 @@ beside an entry holds its experiment or its losing design.
 ## Bugs: the store
 
 - [An abandoned timeline wins a cold start](bug-abandoned-timeline-wins-cold-start.md)
+- [An accepted loss removed a policy that a log had](bug-accepted-loss-removed-policy.md)
+- [`admin` merged a log into another store](bug-admin-changed-another-store.md)
 - [Three faults of `admin`](bug-admin-files-and-options.md)
 - [`admin status` migrated the store of a running earlier release](bug-admin-migrates-store.md)
 - [Admin uses another directory](bug-admin-uses-another-directory.md)
 - [A backup during a repair omits runs](bug-backup-during-repair-omits-runs.md)
 - [A record of a backup can exceed its length prefix](bug-backup-record-overflows.md)
 - [A cached page hides damage](bug-cached-page-hides-damage.md)
+- [A standby that crashes during a timeline switch hides its latest WAL](bug-crash-during-timeline-switch.md)
 - [Damaged head blocks project](bug-damaged-head-blocks-project.md)
+- [A damaged identity skipped a repair](bug-damaged-identity-skipped-repair.md)
 - [Damaged node blocks cold start](bug-damaged-node-blocks-cold-start.md)
 - [Damaged node never clones](bug-damaged-node-never-clones.md)
 - [Damaged results db blocks check](bug-damaged-results-db-blocks-check.md)
 - [Damaged store node leads](bug-damaged-store-node-leads.md)
+- [A server without power kept its connections](bug-dead-server-kept-its-connections.md)
 - [A diverged standby confirms commits that it lacks](bug-diverged-standby-confirms-commits.md)
+- [The writes of a downgrade were never logged](bug-downgrade-writes-were-not-logged.md)
 - [etcd 3.6 refuses both names of an option](bug-etcd-refuses-both-option-names.md)
 - [A promotion that always fails blocks a cold start](bug-failed_promotion_blocks_store.md)
+- [A failover did not wait for a log with later writes](bug-failover-did-not-await-a-log.md)
 - [Damage to a file that PostgreSQL reads once](bug-files-read-once-hide-damage.md)
 - [Flipped bit stops queue](bug-flipped-bit-stops-queue.md)
 - [A flipped bit in `blobs.is_pinned` hides an intact file](bug-flipped-pin-flag-hides-file.md)
 - [A flipped bit in `PG_VERSION` blocks a cold start](bug-flipped_pg_version_blocks_cold_start.md)
 - [A full disk counted as empty or damaged in a cold start](bug-full-disk-counts-as-empty.md)
+- [A full or hung log held runs, and no backup freed it](bug-full-log-held-runs.md)
+- [A hidden home directory broke TLS to PostgreSQL](bug-hidden-home-broke-tls.md)
 - [A timeline history that is damaged while its node is down spreads](bug-history-damaged-while-down.md)
 - [An idle store deposes its leader](bug-idle-store-deposes-leader.md)
 - [Another node's crash makes an intact disk count as damaged](bug-intact-disk-declared-damaged.md)
@@ -526,29 +599,46 @@ beside an entry holds its experiment or its losing design.
 - [A large backup never restores into PostgreSQL](bug-large-backup-never-restores.md)
 - [Zeros on a running leader reach the standbys](bug-leader-damage-spreads.md)
 - [A partly cut or very slow leader is not replaced](bug-leader-hides-its-key.md)
+- [A local cluster refused the repair that it asked for](bug-local-cluster-refused-its-repair.md)
 - [A lost replication message stopped checkpoints](bug-lost-replication-message.md)
 - [A malformed SQLite page stops the queue](bug-malformed-sqlite-stops-queue.md)
+- [A move to PostgreSQL dropped the writes after the backup](bug-move-dropped-later-writes.md)
+- [A server with a new log answered from a restored backup](bug-new-server-answered-from-backup.md)
 - [A new table waited minutes for its copy](bug-new-table-waits-for-its-copy.md)
+- [A backup without counts ended a reported loss](bug-old-backup-ended-a-loss.md)
 - [One cut link stops the store](bug-one-cut-link-stops-store.md)
 - [A deposed primary keeps the servers](bug-paused-patroni-keeps-servers.md)
 - [A paused SQLite writer blocks the others (partly open)](bug-paused-sqlite-writer.md)
+- [A leader whose supervisor alone pauses is never replaced](bug-paused-supervisor-keeps-the-key.md)
+- [A plain restore discarded a log](bug-plain-restore-discarded-log.md)
 - [A standby that refuses damaged WAL loses its intact rows](bug-refusing-standby-loses-its-rows.md)
 - [A rejected login counts as evidence of damage](bug-rejected-login-counts-as-damage.md)
 - [The WAL relay stalls commits behind an upload into reused pages](bug-relay-stalls-on-reused-pages.md)
 - [The WAL relay stops both standbys without a fault](bug-relay-stops-both-standbys.md)
+- [An old server decided a new run, because a constant was not raised](bug-release-number-was-not-raised.md)
 - [A table that is replaced during a verification counts as damage](bug-replaced-table-counts-as-damage.md)
 - [Restore ignored by postgres cluster](bug-restore-ignored-by-postgres-cluster.md)
 - [A restore undoes a publication](bug-restore-undoes-publication.md)
+- [A store that was restored after its first start could not be rebuilt](bug-restored-store-could-not-be-rebuilt.md)
+- [A resumed leader restarted itself while only one standby lived](bug-resumed-leader-resigned-without-majority.md)
+- [A returning log replaced a newer head](bug-returning-log-undid-publication.md)
+- [A rolling move served two stores](bug-rolling-move-served-two-stores.md)
+- [A served report could change if its record was in doubt](bug-served-report-had-no-count.md)
+- [A server returned to a former primary](bug-servers-returned-to-former-primary.md)
 - [A signal during a node's replay or verification loses confirmed runs](bug-signal-in-replay-loses-runs.md)
+- [A slow backup replaced a newer one](bug-slow-backup-replaced-newer-one.md)
 - [A slow store stalled requests](bug-slow-store-stalls-requests.md)
+- [A server that was paused served a snapshot](bug-snapshot-served-by-paused-server.md)
 - [A server on SQLite believes a flipped bit in a value](bug-sqlite-believes-flipped-value.md)
 - [A flipped bit turns a SQLite blob into text](bug-sqlite-flipped-type.md)
 - [A flipped row ID in a SQLite index changes another row and its copy](bug-sqlite-index-points-to-another-row.md)
 - [One damaged block of SQLite's WAL undoes confirmed writes](bug-sqlite-wal-damage-drops-commits.md)
 - [A running server believes zeros within a page of SQLite](bug-sqlite-zeros-are-believed.md)
+- [A stale page caused a second report](bug-stale-page-caused-second-report.md)
 - [One stale page undoes a confirmed write on all three nodes](bug-stale-page-survives-repair.md)
 - [A stalled leader undoes its failover](bug-stalled-leader-undoes-failover.md)
 - [A leader with stalled WAL senders is never replaced](bug-stalled-wal-senders.md)
+- [After a failover, each standby waits for the other](bug-standbys-wait-for-each-other.md)
 - [`store status` exits with 0 before the former leader has rewound](bug-status-counts-node-before-rewind.md)
 - [A store outage used up the deadline](bug-store-outage-uses-deadline.md)
 - [The store recovers slowly on a busy machine](bug-store-tests-under-load.md)
