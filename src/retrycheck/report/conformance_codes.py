@@ -49,7 +49,8 @@ CONFORMANCE_EXPLANATIONS = {
     "a call.",
     "other-services": "Traces, a note: the spans of these services were not compared.",
     "relay": "Traces: the relay of an outbox commits the update or the delete of a row before the "
-    "broker has confirmed its message.",
+    "broker has confirmed its message. It is unverified if the statement may cover a row that was "
+    "not published.",
     "unobserved": "Traces, unverified: no attempt executes an operation, a step, or the empty "
     "branch of an `if`.",
     "transactions": "Traces, unverified: no span shows where transactions begin and end.",
