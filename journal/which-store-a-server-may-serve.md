@@ -41,12 +41,24 @@ A directory is also locked for the instance that its servers use, so it never se
 - **A log that was not written after a reset is obsolete.** An idle production log then looked obsolete to a staging copy. The time of its last use counts now.
 - **A checkpoint has the tokens of `admin` soon enough.** A test stopped the server 0.4 s after `create-token`, and lost the token with the store. `admin` now waits for a checkpoint on every kind of store.
 
+A second independent test, by a model, found seven faults in the first version. Each has a test now.
+
+| Fault | Fix |
+|---|---|
+| A second restore of a move's backup named only the first default directory, and dropped all writes since the move. `admin` on the old store also stopped the new one | A server enters itself in each checkpoint that it takes over. That leads a later restore to it, and makes `admin` refuse the old store |
+| A revocation while no server ran was only in the store and in the log of `admin` | `admin` saves it in the servers' checkpoints on its machine. From another machine it can only warn: to refuse a revocation would be worse |
+| A reset under another URL used no old log, and so revived tokens | The restore itself repeats the revocations of the logs that the backup names |
+| A returning log removed a later policy | It restores one only if the store had not reached its version |
+| A new PostgreSQL looked like a former primary, since a table gets the same identifier in each new cluster | Only a row of an instance before the failover shows one. The system identifier would be exact, but servers of 0.2.0 would not recognize the instance |
+| After a downgrade, 0.2.0 waited for the row of a stopped server | That row has an empty `store_instance` |
+
 ## What no rule can fix
 
 - A server that no backup, snapshot or started log has ever listed, or that was down for over an hour and then ran alone. The surviving disks have the same bytes with and without its writes.
 - A snapshot that is put back with a new timeline under synchronous replication, while a server is cut off and the only other one dies. That server sees an ordinary failover. The same holds for two old disks of the replicated store,
   unless a log knows a later count: then the wait has no timeout.
 - A PostgreSQL that silently stops waiting for its standby reports the same settings as one that waits. To assume the worst would need an operator after each failover that kills a server.
+- A server of 0.1.0 that starts after a policy was set ignores it, and the first build ignores the scopes of tokens. `set-policy` refuses while one runs, but no row changes what their code reads.
 - After `accept-loss`, a returning log cannot add its publications: later ones were decided against a head without them.
 - Once a backup has let the servers delete their segments, the store and that backup are the only two copies. To keep a third would make each log as large as the store.
 

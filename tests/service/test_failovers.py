@@ -14,6 +14,7 @@ from tests.support.acknowledged_writes import (
 from tests.support.api import Api
 from tests.support.cluster import get_metric, kill_process_tree, wait_until
 from tests.support.operators import HIDE_OTHER_LOGS
+from tests.support.postgres import PostgresServer
 
 
 class SeparateMachines(AsynchronousPair):
@@ -93,3 +94,18 @@ def test_server_does_not_return_to_a_former_primary(pair):
     run_id = call_until_available(api.call, "POST", "/v1/runs", body)[1]["id"]
     sql = f"SELECT count(*) FROM runs WHERE id = '{run_id}'"
     assert (pair.primary.query(sql), pair.standby.query(sql)) == ([(0,)], [(1,)])
+
+
+def test_servers_fill_a_new_postgres_after_a_failover(tmp_path):
+    """Its timeline is earlier, and its tables get the identifiers that the first one had."""
+    with SeparateMachines(tmp_path) as pair, PostgresServer() as replacement:
+        writes = AcknowledgedWrites(pair.deployment, pair.servers[0])
+        pair.stop_replication()
+        pair.fail_over()
+        for server in pair.servers:
+            writes.verify_writes(server)
+        pair.standby.kill()
+        replacement.kill()
+        replacement.port = pair.primary.port
+        replacement.start()
+        writes.verify_writes(pair.servers[1])

@@ -280,3 +280,57 @@ def test_postgres_probes_the_connections_of_a_server(postgres):
     """Without probes, it keeps those of a machine without power for two hours."""
     with contextlib.closing(Store(postgres.get_url())) as store:
         assert store.query("SHOW tcp_keepalives_idle") == [("10",)]
+
+
+def test_revocation_while_no_server_runs_survives_a_move(site):
+    site.start_named_server("a")
+    path = site.write_backup()
+    site.stop_servers("a")
+    site.call_admin("revoke-token", "alice")
+    site.select_store(f"sqlite:{site.directory / 'new'}")
+    site.call_admin("restore", path)
+    assert Api(site.start_named_server("a").url, site.token).call("GET", "/v1/runs")[0] == 401
+
+
+def test_log_that_a_move_has_taken_over_leads_to_its_successor(machine):
+    writes = AcknowledgedWrites(machine, server := machine.start_named_server("a", ""))
+    path, old_url = machine.write_backup(), machine.store_url
+
+    def move_server(name, *options):
+        machine.stop_servers("a")
+        machine.select_store(f"sqlite:{machine.directory / name}")
+        machine.call_admin("restore", path, *options)
+        machine.start_named_server("a", "")
+
+    move_server("first")
+    writes.write_later_rows(server)
+    assert run_admin_on(old_url, "revoke-token", "publisher").returncode == 4
+    move_server("second")
+    writes.verify_writes(server)
+    machine.call_admin("revoke-token", "alice")
+    move_server("third", RESET)
+    assert Api(server.url, machine.token).call("GET", "/v1/runs")[0] == 401
+
+
+def test_returning_log_does_not_remove_a_later_policy(site):
+    first, second = site.start_servers("a", "b")
+    writes = AcknowledgedWrites(site, second)
+    backup_path = site.write_backup()
+    site.kill_servers("b")
+    (path := site.directory / "policy.yaml").write_text("weakening_approvers: [reviewer]")
+    site.call_admin("set-policy", "freight", path)
+    site.stop_servers("a")
+    site.replace_store(backup_path)
+    wait_for_refused_start(site.start_named_server("a", should_wait=False))
+    site.call_admin("accept-loss")
+    wait_until(first.has_started)
+    call = Api(site.start_named_server("b").url, writes.token).call
+    _, project = call_until_available(call, "GET", "/v1/projects/{project}", project="freight")
+    assert project["policy"]["weakening_approvers"] == ["reviewer"]
+
+
+def test_stopped_server_has_no_instance_that_an_earlier_release_would_await(site):
+    site.start_named_server("a")
+    site.stop_servers("a")
+    with contextlib.closing(Store(site.store_url)) as store:
+        assert store.query("SELECT timeline, store_instance FROM log_keepers") == [("", "")]

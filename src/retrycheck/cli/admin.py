@@ -160,8 +160,11 @@ async def _attach_log(database: Database, arguments: argparse.Namespace) -> None
 
 
 async def _wait_for_servers(database: Database) -> None:
-    if isinstance(log := database.guard, commands.CommandLog) and not await log.wait_for_server():
-        print("warning: no server has copied this change into its log", file=sys.stderr)
+    if isinstance(log := database.guard, commands.CommandLog) and not await log.share_last_commit():
+        print(
+            "warning: no server has this change in its log; start one before a restore",
+            file=sys.stderr,
+        )
 
 
 def _get_store_url(arguments: argparse.Namespace) -> str:
@@ -304,6 +307,14 @@ async def _find_store_to_repair(database: Database, file: IO[bytes]) -> counts.S
 
 
 async def _restore_backup(database: Database, arguments: argparse.Namespace) -> None:
+    def restore_rows(transaction: Transaction) -> int:
+        row_count = backup.restore_backup(transaction, file, is_reset)
+        if is_reset:
+            # With another URL, the servers may not use these logs again.
+            known_tokens = commands.read_local_tokens(backup.read_keepers(file), database.location)
+            tokens.repeat_revocations(transaction, known_tokens)
+        return row_count
+
     with contextlib.ExitStack() as files:
         file = files.enter_context(arguments.file.open("rb"))
         if not file.seekable():
@@ -314,5 +325,5 @@ async def _restore_backup(database: Database, arguments: argparse.Namespace) -> 
         if not is_reset and (state := await _find_store_to_repair(database, file)):
             row_count = await merging.merge_backup(database, state, file, set())
         else:
-            row_count = await database.run(Mode.WRITE, backup.restore_backup, file, is_reset)
+            row_count = await database.run(Mode.WRITE, restore_rows)
     print(f"restored {row_count:,} rows")

@@ -181,6 +181,10 @@ def read_identities(file: IO[bytes]) -> set[str]:
     return {row[0] for row in batch.rows} if batch and batch.table == "store_identities" else set()
 
 
+def read_keepers(file: IO[bytes]) -> list[counts.Keeper]:
+    return _read_header(file).keepers
+
+
 def read_token_digests(file: IO[bytes]) -> list[bytes]:
     """Return the first tokens of a backup of an earlier release, which starts with them."""
     batch = next(_iter_row_batches(file), None)

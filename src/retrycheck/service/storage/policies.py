@@ -55,14 +55,21 @@ def set_policy(transaction: Transaction, project: str, policy: Policy | None) ->
     )
 
 
-def restore_policies(transaction: Transaction, known_projects: Sequence[Columns]) -> None:
-    """An accepted loss gives up the heads of `known_projects`, but their policies need no file."""
+def restore_policies(
+    transaction: Transaction, known_projects: Sequence[Columns], skipped_count: int
+) -> None:
+    """An accepted loss gives up the heads of `known_projects`, but their policies need no file.
+
+    That loss has raised each stored version by `skipped_count`.
+    """
     transaction.lock_tables(["projects"])
     for project in known_projects:
         name, column = project["name"], project.get("policy")
-        stored = transaction.query("SELECT policy FROM projects WHERE name = ?", name) or [(None,)]
+        rows = transaction.query("SELECT version, policy FROM projects WHERE name = ?", name)
+        version, stored_column = rows[0] if rows else (0, None)
+        is_lost = stored_column != column and version - skipped_count < project["version"]
         sql = "SELECT 1 FROM publications WHERE project = ? AND component = '' AND version > ?"
-        if stored != [(column,)] and not transaction.query(sql, name, project["version"]):
+        if is_lost and not transaction.query(sql, name, project["version"]):
             _write_policy(transaction, name, column)
 
 

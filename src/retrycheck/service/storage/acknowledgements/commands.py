@@ -1,16 +1,25 @@
 """The log of a command such as `admin`, which never moves a server's log to another store."""
 
 import asyncio
+import contextlib
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
-from retrycheck.service.storage.acknowledgements import counts
-from retrycheck.service.storage.acknowledgements.counts import StoreState
-from retrycheck.service.storage.acknowledgements.directory import Checkpoint, LogDirectory
+from msgspec.structs import replace
+
+from retrycheck.service.storage.acknowledgements import counts, rows
+from retrycheck.service.storage.acknowledgements.counts import Keeper, StoreState
+from retrycheck.service.storage.acknowledgements.directory import (
+    Checkpoint,
+    LogDirectory,
+    open_other_directory,
+)
 from retrycheck.service.storage.acknowledgements.instances import wait_for_witnesses
 from retrycheck.service.storage.acknowledgements.log import AcknowledgementLog
+from retrycheck.service.storage.acknowledgements.recording import Columns
 from retrycheck.service.storage.database import Database
-from retrycheck.service.storage.transactions import DataLossError, Mode
+from retrycheck.service.storage.transactions import DataLossError, Mode, StoreError
 
 # After a restart or a failover of the store, the running servers need a moment for their checks.
 _SERVER_WAIT_SECONDS = 5.0
@@ -32,13 +41,31 @@ class CommandLog(AcknowledgementLog):
                     raise
             await asyncio.sleep(_SERVER_POLL_SECONDS)
 
-    async def wait_for_server(self) -> bool:
-        """Return whether the log of a server has the last commit, or no server runs."""
+    async def share_last_commit(self) -> bool:
+        """Return whether the log of a server has the last commit, or no server has ever run."""
+        with contextlib.suppress(StoreError):
+            await super().synchronize()
         state = await self._read_state()
-        keepers = (state.keepers[i] for i in state.server_ids & state.keepers.keys())
-        if not state.is_asynchronous and any(k.directory_id == self.directory.id for k in keepers):
+        running = [state.keepers[i] for i in state.server_ids & state.keepers.keys()]
+        if not state.is_asynchronous and any(k.directory_id == self.directory.id for k in running):
             return True
-        return await wait_for_witnesses(self.database, _WITNESS_SECONDS)
+        if running and await wait_for_witnesses(self.database, _WITNESS_SECONDS):
+            return True
+        return not state.keepers or await asyncio.to_thread(self._add_to_local_logs, state)
+
+    def _add_to_local_logs(self, state: StoreState) -> bool:
+        """Save the tokens and projects in the checkpoints of the servers on this machine."""
+        identity, known_rows, is_saved = self.identity or "", self.checkpoint.rows, False
+        for keeper in state.keepers.values():
+            directory = open_other_directory(keeper, self.database.location)
+            if directory is not None and _is_log_of_store(directory, identity, state):
+                checkpoint = directory.read_checkpoint(identity)
+                combined = rows.combine_rows([checkpoint.rows, known_rows])
+                with contextlib.suppress(OSError):
+                    if checkpoint.keepers:
+                        directory.write_checkpoint(identity, replace(checkpoint, rows=combined))
+                        is_saved = True
+        return is_saved
 
     def claim_directory(self, state: StoreState) -> str | None:
         if self.identity is None or _is_log_of_store(self.directory, self.identity, state):
@@ -74,6 +101,19 @@ async def list_losses(database: Database, path: Path) -> list[str]:
     return losses
 
 
+def read_local_tokens(keepers: Iterable[Keeper], location: str) -> list[Columns]:
+    """Return the tokens in those logs of `keepers`, and of their successors, on this machine."""
+    pending, seen_ids, tokens = list(keepers), set[str](), list[Columns]()
+    for keeper in pending:
+        if keeper.directory_id not in seen_ids:
+            seen_ids.add(keeper.directory_id)
+            if directory := open_other_directory(keeper, location):
+                checkpoint = directory.read_checkpoint(directory.find_identity() or "")
+                tokens += checkpoint.rows.get("tokens", [])
+                pending += checkpoint.keepers
+    return tokens
+
+
 def _describe_other_logs(state: StoreState, directory: LogDirectory | None) -> list[str]:
     """A command compares the store with its `directory`, but only a server removes a mark."""
     marks = (counts.RESTORED_INSTANCE, counts.REPLACED_INSTANCE)
@@ -96,15 +136,17 @@ def _is_log_of_store(directory: LogDirectory, identity: str, state: StoreState) 
 
     A copy of the log can go with it, as in a copy of the directory of a local cluster.
     """
+    keepers = [k for k in directory.read_checkpoint(identity).keepers if k.store_instance]
     origins = {
         counts.get_origin(keeper.store_instance)
-        for keeper in directory.read_checkpoint(identity).keepers
-        if keeper.directory_id == directory.id
-        and keeper.store_instance
-        and not directory.is_copy_of(keeper)
+        for keeper in keepers
+        if keeper.directory_id == directory.id and not directory.is_copy_of(keeper)
     }
+    # The server of another store has taken this log over.
+    has_successor = any(state.is_replaced(k) and k.server_id not in state.keepers for k in keepers)
     return (
         any(row.id == identity for row in state.identities)
         and (not origins or counts.get_origin(state.instance) in origins)
+        and not has_successor
         and not directory.has_other_instance(state.instance)
     )

@@ -236,10 +236,17 @@ def read_state(transaction: Transaction) -> StoreState:
         list_identities(transaction),
         # SQLite reads a zeroed cell as a row of NULLs.
         {row[0]: Segment(*row) for row in sorted(r for r in segments if None not in r[:-1])},
-        {row[0]: Keeper(*row) for row in keepers if None not in row},
+        {row[0]: _decode_keeper(Keeper(*row)) for row in keepers if None not in row},
         {server_id for (server_id,) in servers},
         read_instance(transaction),
     )
+
+
+def _decode_keeper(keeper: Keeper) -> Keeper:
+    """See `stop_keepers`."""
+    if keeper.store_instance == "" and str(keeper.scrubbed_mark).endswith(_STOPPED):
+        return keeper._replace(store_instance=keeper.scrubbed_mark, scrubbed_mark="")
+    return keeper
 
 
 def read_instance(transaction: Transaction) -> str:
@@ -327,10 +334,13 @@ def insert_keepers(transaction: Transaction, keepers: Iterable[Keeper]) -> None:
 
 
 def stop_keepers(transaction: Transaction, server_ids: Collection[str]) -> None:
-    """No restart or failover waits for these servers from now on, but a replaced store does."""
+    """No restart or failover waits for these servers from now on, but a replaced store does.
+
+    A server of 0.2.0 would wait for any `store_instance`, so another column holds the value.
+    """
     instance = read_instance(transaction)
     transaction.query_keys(
-        "UPDATE log_keepers SET timeline = '', store_instance = ? "
+        "UPDATE log_keepers SET timeline = '', store_instance = '', scrubbed_mark = ? "
         "WHERE store_instance = ? AND server_id IN {keys}",
         *(sorted(server_ids), get_origin(instance) + _STOPPED, instance),
     )

@@ -51,14 +51,16 @@ class InstanceCheck:
         )
 
     def is_former_primary(self, state: StoreState) -> bool:
-        """A new PostgreSQL has an earlier timeline too, but has no row that this store wrote."""
+        """A new PostgreSQL has an earlier timeline too, but no row from before the failover."""
         trusted = self._trusted_state
         return (
             trusted is not None
             and state.timeline < trusted.timeline
             and any(
                 counts.get_origin(keeper.store_instance) == counts.get_origin(trusted.instance)
+                and keeper.store_instance not in (state.instance, trusted.instance)
                 and keeper.server_id in trusted.keepers
+                and not keeper.is_stopped
                 for keeper in state.keepers.values()
             )
         )
@@ -229,7 +231,8 @@ def _write_keepers(
     """Leave a row that has changed since `stored` was read."""
     transaction.lock_tables(["log_keepers"])
     transaction.execute_many(
-        "UPDATE log_keepers SET store_instance = ? WHERE server_id = ? AND store_instance = ?",
+        "UPDATE log_keepers SET store_instance = ? "
+        "WHERE server_id = ? AND store_instance IN (?, '')",
         [
             (k.store_instance, k.server_id, stored[k.server_id].store_instance)
             for k in keepers

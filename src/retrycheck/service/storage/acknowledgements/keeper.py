@@ -160,6 +160,8 @@ class LogKeeper(AcknowledgementLog):
             *(self._check_count, self._scrubbed_mark or ""),
             *(str(self.directory.path), state.instance),
         )
+        for directory in self.list_restored_directories(state):
+            await asyncio.to_thread(_add_successor, directory, state, keeper)
         state = await self._instance_check.check_instance(
             self.database, state, self.checkpoint.keepers
         )
@@ -485,6 +487,18 @@ class LogKeeper(AcknowledgementLog):
 
     def _set_copy(self, copy: StoreCopy) -> None:
         self.checkpoint = msgspec.structs.replace(self.checkpoint, copy=copy)
+
+
+def _add_successor(directory: LogDirectory, state: StoreState, successor: Keeper) -> None:
+    """A later restore of the same backup names only `directory`, which must lead to this log."""
+    for identity in state.identities:
+        checkpoint = directory.read_checkpoint(identity.id)
+        directory_ids = {keeper.directory_id for keeper in checkpoint.keepers}
+        if directory_ids and successor.directory_id not in directory_ids:
+            keepers = [*checkpoint.keepers, successor]
+            directory.write_checkpoint(
+                identity.id, msgspec.structs.replace(checkpoint, keepers=keepers)
+            )
 
 
 def _record_blobs(transaction: Transaction, digests: Sequence[bytes]) -> None:

@@ -246,7 +246,8 @@ class AcknowledgementLog:
         if state.accepted_loss_count > self.checkpoint.accepted_loss_count:
             # The files of a head that another server wrote can be among what was lost.
             projects = self.recorder.memory.list_complete_tables()["projects"]
-            await database.run_unguarded(Mode.WRITE, restore_policies, projects)
+            skipped_count = state.accepted_loss_count - self.checkpoint.accepted_loss_count
+            await database.run_unguarded(Mode.WRITE, restore_policies, projects, skipped_count)
             self.recorder.memory.forget_projects()
         await self._compare_memory(
             ["tokens"] if state.list_losses() else [*COMPLETE_TABLES, "runs"]
