@@ -37,6 +37,7 @@ All 18 now fail the gate, and no further repair in `tests/cases` does. Those rul
 - A `where` and a read with an `if` were equal in both directions, a row lock was known by its table alone, and an update could move before the insert of its row.
 - The first iteration stood for a loop, so a `return` at its end lost nothing. An upsert could replace any write. The test of one row stood for that of another in the same table.
 - A repair excused every loss on its target, even if a declared fact had resolved the finding, or the lost test was that of a balance.
+- A lint could read the condition that a rollout merges from both releases. It left that undecided even if both agreed, so `!= ok` for `== declined` in a callee failed the rollout.
 - Steps with equal keys and values were to be merged into one piece of work. Deleting one of two branches then looks like a narrower condition, so a merge must imply the old condition.
 - Each earlier call's success was to be a guard. Every swap of two steps would then be a weakening, although the search checks those.
 - The outcome of a provider and that of the operation which now calls it were unrelated, so moving a charge behind a callee lost a guard. Paired steps now pair their outcomes.

@@ -52,6 +52,14 @@ def decide_condition(flow: DataFlow, condition: Expression, known: KnownValues) 
             case Unary("not", operand):
                 value = decide_operand(operand)
                 return None if value is None else not value
+            case Binary(
+                "or", Binary("and", test, left), Binary("and", Unary("not", other), right)
+            ) if test == other:
+                # A rollout selects the condition of either release in this form.
+                if (is_left := decide_operand(test)) is not None:
+                    return decide_operand(left if is_left else right)
+                value = decide_operand(left)
+                return value if value == decide_operand(right) else None
             case Binary("and" | "or" as name, left, right):
                 sides = [decide_operand(left), decide_operand(right)]
                 deciding = name == "or"

@@ -1,5 +1,4 @@
 # With the outcomes ok and declined, '== declined' becomes '!= ok' in a callee.
-# expected failure: the rollout of a callee is not proven if its test of an outcome is respelled
 # The label is model-labelled.
 # expect exit: 0
 topics:
