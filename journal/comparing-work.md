@@ -30,6 +30,9 @@ Nine were deleted work or a lost protection, and led to the rules below. Of 107 
 A tester who had not written the rules then read the survivors of another seed, and found real faults among 5 of the first 40. With hand-written pairs, that gave 18 wrong passes.
 All 18 now fail the gate, and no further repair in `tests/cases` does. Those rules were written for these pairs, so they are no measure of what is left.
 
+Of 1,000 mutants of a fourth seed, 354 stayed proven and 32 passed. Their author read all (model-labelled): three deleted the test behind a status such as `taken`, which is now a weakening.
+The others reorder steps, move one that needs no transaction, drop a redundant test, or negate a test of an input field.
+
 **Wrong guesses.**
 
 - A deleted step passed if another route did its work with the same key, as in the last step of a safe order. Three mutants deleted real work that way, because the other route had other values or a condition. The exemption is gone.

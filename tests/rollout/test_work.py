@@ -66,8 +66,8 @@ def build_publish(state):
     return f"{{publish: paid, outbox: events, values: {{id: input.id, state: {state}}}}}"
 
 
-def list_reasons(old_steps, steps, requires=""):
-    base, edit = (load_text(TEMPLATE % (requires, ", ".join(s))).model for s in (old_steps, steps))
+def list_reasons(old_steps, steps, requires="", template=TEMPLATE):
+    base, edit = (load_text(template % (requires, ", ".join(s))).model for s in (old_steps, steps))
     return [loss.reason for loss in iter_work_losses(pair_releases(base, edit))]
 
 
@@ -265,6 +265,24 @@ def test_harmless_edit_loses_nothing(name):
 def test_lost_work_or_protection_is_named(name):
     old_steps, steps, expected_text = WEAKENING_EDITS[name]
     assert expected_text in " ".join(list_reasons(old_steps, steps))
+
+
+@pytest.mark.parametrize(
+    ("steps", "is_lost"),
+    [
+        ([READ], True),
+        ([READ, build_if("account.status == held", "{return: frozen}")], False),
+        ([READ, build_if("account.status != held", STOP), "{return: refused}"], False),
+        ([READ, build_if("account.status == held", "{fail: later}")], False),
+    ],
+)
+def test_status_of_a_request_is_lost_only_with_its_test(steps, is_lost):
+    old_steps = [READ, build_if("account.status == held", "{return: held}")]
+    request = "request: {fields: {id: string, account: string}, identity: id}"
+    reasons = list_reasons(
+        old_steps, steps, template=TEMPLATE.replace("subscribe: orders", request)
+    )
+    assert reasons == ["it no longer tests accounts.status, and never returns `held`"] * is_lost
 
 
 def test_other_provider_key_is_a_loss_only_under_an_opt_out_of_idempotency():

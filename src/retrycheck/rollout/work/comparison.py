@@ -142,6 +142,8 @@ class _WorkComparer:
         yield from self._iter_lost_columns()
         if self._old.work:
             yield from self._iter_lost_failures(self._new)
+        if self._old.operation.kind == "request":
+            yield from self._iter_lost_statuses(self._new)
 
     def _is_read_record(self, old: StepProfile) -> bool:
         """Tell whether `old` is a write of rows that the edit reads, and has not moved."""
@@ -417,6 +419,25 @@ class _WorkComparer:
                 "retried now ends"
             )
             yield WorkLoss(self._subject, reason, None, (self._subject, guard.owner, *targets))
+
+    def _iter_lost_statuses(self, release: _Release) -> Iterator[WorkLoss]:
+        """Yield each status that is gone with its test, so that callers get another one."""
+        negate, profile = self._diagrams.negate, release.exact_profile
+        conditions = [
+            *(step.condition for step in profile.steps if step.condition != NEVER),
+            *(
+                negate(each)
+                for each in (profile.failure, *profile.statuses.values())
+                if each != ALWAYS
+            ),
+        ]
+        targets = tuple(get_step_target(step.step) for step in self._old.work)
+        for status, condition in self._old.profile.statuses.items():
+            if status == "ok" or status in profile.statuses:
+                continue
+            for guard in self._list_lost_guards(negate(condition), conditions, False)[-1:]:
+                reason = f"it no longer tests {guard.describe_test()}, and never returns `{status}`"
+                yield WorkLoss(self._subject, reason, None, (self._subject, guard.owner, *targets))
 
 
 def _declares(model: Model, service: Service | None, name: str) -> bool:

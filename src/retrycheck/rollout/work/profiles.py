@@ -120,10 +120,10 @@ class _OpenTransaction:
 class OperationProfile:
     """Has the first iteration of each loop over a list.
 
-    `failure` is the condition of a `fail` outside the handlers of faults. With `is_exact`, the
-    conditions also have the tests that no step spells out: an update needs its row, an insert needs
-    none, a column of an absent row is `null`, a conflict fails the attempt, and a row that is
-    present at first stays so unless something deletes it.
+    `failure` is the condition of a `fail` outside the handlers of faults, and `statuses` has that
+    of each status of a `return`. With `is_exact`, the conditions also have the tests that no step
+    spells out: an update needs its row, an insert needs none, a column of an absent row is `null`,
+    a conflict fails the attempt, and a row that is present at first stays so unless it is deleted.
     """
 
     def __init__(
@@ -136,6 +136,7 @@ class OperationProfile:
         self.operation = operation = build_plain_operation(operation, self._tables)
         self.steps: list[StepProfile] = []
         self.failure = NEVER
+        self.statuses: dict[str, Condition] = {}
         self._operands: dict[Expression, Cases] = {}
         self._evaluator = TermEvaluator(diagrams, self._operands)
         self._occurrences = Counter[bytes]()
@@ -206,6 +207,9 @@ class OperationProfile:
                     self._walk_steps(step.else_steps, diagrams.subtract(path, test)),
                 )
             case Return() | Fail():
+                if isinstance(step, Return) and path != NEVER:
+                    earlier = self.statuses.get(step.status, NEVER)
+                    self.statuses[step.status] = diagrams.disjoin(earlier, path)
                 if isinstance(step, Fail) and not (step.abandoned or self._handler_depth):
                     self.failure = diagrams.disjoin(self.failure, path)
                 if self._transaction and (isinstance(step, Fail) or step.rollback):
