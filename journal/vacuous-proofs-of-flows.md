@@ -58,3 +58,5 @@ The slowest new case needs two setup roots of its own topic, and takes 3.9 s.
   That is a tuned figure.
 - Six more were aimed at gaps that a reading of the new code suggested, and five of them had a proof: a list that is longer than the bound, amounts that only faults add up, a limit in
   the `before` of another counter, a condition on four counters, and an `assume` that repeats the invariant. Four are disproven now, two are unknown, and their repairs are proven.
+- Of eight more, one had a proof: a release that resets the whole count needs five roots. The roots of the other counters are now added to the optional lists.
+  A fault that needs more roots than those lists have, or a list beyond the limits of a trial, still gets a proof within the stated bounds.

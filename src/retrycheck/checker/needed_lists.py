@@ -193,6 +193,9 @@ class _ListFinder:
                 self._add_list(self._optional, _add_sources(*setups), 0)
         for limit, (site, setup) in product(limits, pairs):
             for sources, fault_limit in self._iter_limit_lists(limit, site, setup, is_final):
+                # A count of another counter can reset a guard, as a release does.
+                for others in iter_setups(condition.counters - {site.counted.counter}):
+                    self._add_list(self._optional, _add_sources(sources, *others), 0)
                 for others in iter_setups(condition.counters - limit.factors.keys()):
                     self._add_list(self._required, _unite_sources(sources, *others), fault_limit)
 
