@@ -49,6 +49,7 @@ CPU-seconds of the composed checks of the generated company with flows (seed 912
 | With this and [the added executions](bug-composed-search-lacked-executions.md) | 6.9, 7.0, 7.3 | 19.1, 19.2, 20.2 | the same counts |
 
 One root reaches each count of those sagas, so they need no search without guards. The difference is that of the third root and the added executions, which were not measured apart.
+The 24 models of `benchmarks.flows` from seed 5000 took 7.0 CPU-seconds before and 11.1 after, in one run each, and the slowest 2.1.
 The slowest new case needs two setup roots of its own topic, and takes 3.9 s.
 
 ## Evidence

@@ -33,12 +33,13 @@ from tests.differential.test_kernel import (
     list_samples,
 )
 from tests.support.kernel_searches import lower_samples, search_list
-from tests.support.models import load_document
+from tests.support.models import REPOSITORY_ROOT, load_document, load_path
 from tests.support.random_flows import generate_flow_model
 from tests.support.random_slices import IS_LONG_MODE, list_seed_batches
 from tests.support.runs import InlineExecutor, render_model, run_model
 from tests.support.search_checks import assert_same_summary
 
+REGRESSION_DIRECTORY = REPOSITORY_ROOT / "tests" / "intent" / "flows" / "regressions"
 SELECT = ("sale/*", "psp/*")
 CHECK_SECONDS = 5
 LIST_BUDGET = SearchBudget(seconds=600, memory_bytes=4 << 20)
@@ -112,6 +113,28 @@ def test_kernel_agrees_with_the_interpreter(seeds, monkeypatch):
             for sample in (samples[0], *rng.choices(samples, k=2)):
                 outcomes[compare_search(slice_, semantics, sample, RANDOM_STATE_LIMIT)[0]] += 1
     assert outcomes["too large"] < 2 * (outcomes["states"] + outcomes["violation"])
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "resumed_callee_fix",
+        "poller_before_deadline_fix",
+        "equal_results_fix",
+        "redelivered_record_fix",
+    ],
+)
+def test_kernel_agrees_on_a_construct_that_the_random_models_lack(name):
+    executor = RecordingExecutor()
+    run_model(load_path(REGRESSION_DIRECTORY / f"{name}.yaml"), executor=executor, use_rules=False)
+    outcomes = [
+        compare_search(limit_faults(task.slice), semantics, sample, RANDOM_STATE_LIMIT)[0]
+        for task in executor.tasks
+        if task.slice.composition
+        for semantics in ("may", "must")
+        for sample in list_samples(task.slice)[:4]
+    ]
+    assert "states" in outcomes
 
 
 def test_kernel_agrees_on_a_generated_value_that_equals_a_literal_field(monkeypatch):

@@ -4,6 +4,7 @@ A send gives the callee an input that has one attempt. `Delivery.reply` is set w
 waits for it, and the end of that attempt fills it.
 """
 
+from retrycheck.model.plain_forms import is_durable
 from retrycheck.semantics.continuations.lineage import ArisenInput
 from retrycheck.semantics.execution.notes import CallNote, FailureNote, ReplyNote
 from retrycheck.semantics.execution.program import Reply, Send
@@ -28,7 +29,8 @@ def send_request(transition: Transition, point: Send, values: NamedData) -> None
         index
         for index, item in enumerate(state.arisen, root_count)
         if (item.operation, item.fields) == (target, values)
-        if state.deliveries[index].is_settled and state.deliveries[index].reply is None
+        if state.deliveries[index].is_settled or state.deliveries[index].is_dropped
+        if state.deliveries[index].reply is None
     )
     index = next(unused_indexes, len(state.deliveries))
     if index == len(state.deliveries):
@@ -37,15 +39,29 @@ def send_request(transition: Transition, point: Send, values: NamedData) -> None
             arisen=(*state.arisen, ArisenInput(target, values, transition.attempt.input_index)),
             deliveries=(*state.deliveries, Delivery(*budgets)),
         )
-    transition.update_delivery(index, is_started=False, is_settled=False, reply=PENDING_REPLY)
+    transition.update_delivery(
+        index, is_started=False, is_settled=False, is_dropped=False, reply=PENDING_REPLY
+    )
     transition.update_attempt(awaited_input=index)
 
 
 def end_request(transition: Transition, reply: CalleeReply) -> None:
-    """The attempt of a callee ends. Its reply is lost unless the caller still waits."""
+    """The attempt of a callee ends. Its reply is lost unless the caller still waits.
+
+    The engine of a durable callee resumes it after a failure, which `is_dropped` records.
+    """
     index = transition.attempt.input_index
     is_awaited = transition.state.deliveries[index].reply is not None
-    transition.update_delivery(index, is_settled=True, reply=reply if is_awaited else None)
+    is_resumed = (
+        reply == ERROR_REPLY
+        and not transition.state.have_faults_stopped
+        and is_durable(
+            transition.context.lineage.operations[index], transition.context.slice.tables
+        )
+    )
+    transition.update_delivery(
+        index, is_settled=not is_resumed, is_dropped=is_resumed, reply=reply if is_awaited else None
+    )
 
 
 def stop_waiting(transition: Transition) -> CalleeReply | None:

@@ -1,4 +1,4 @@
-# Two `sequence` fields have equal values.
+# One commit sends its version on two topics, whose subscribers share a provider key.
 # expect psp/once_per: not_proven
 topics:
   changes: {fields: {order_id: string, previous: sequence, version: sequence}, identity: [order_id, version]}

@@ -1,4 +1,4 @@
-# The control for: two `sequence` fields have equal values.
+# The control for: one commit sends its version on two topics, whose subscribers share a provider key.
 # expect psp/once_per: disproven
 topics:
   changes: {fields: {order_id: string, previous: int, version: int}, identity: [order_id, version]}

@@ -4,7 +4,7 @@ The `CellKind.REPLY` of a callee's input is `NULL` unless its caller waits. It i
 the attempt ends, `FALSE` if that has failed, or else the pair of a status and a result.
 """
 
-from retrycheck.search.kernel.accessors import get_acting_input
+from retrycheck.search.kernel.accessors import get_acting_input, get_operation
 from retrycheck.search.kernel.cells import CellKind
 from retrycheck.search.kernel.continuations.arrivals import add_input, get_arisen_operation
 from retrycheck.search.kernel.enums import ActionKind, Arisen, Delivery, Status
@@ -27,6 +27,7 @@ from retrycheck.search.kernel.terms import (
 from retrycheck.search.kernel.transitions.results import bind_members
 from retrycheck.search.kernel.transitions.transition import (
     find_input_cell,
+    have_faults_stopped,
     read_cell,
     read_number,
     record_action,
@@ -58,7 +59,8 @@ def _find_input(machine: Machine, callee: int, fields: int) -> int:
         ):
             last_index = scenario.root_count + position
             flags = read_number(machine, scenario.inputs[last_index].delivery_cell)
-            if flags & Delivery.IS_SETTLED and read_reply(machine, last_index) == NULL:
+            has_ended = flags & (Delivery.IS_SETTLED | Delivery.IS_DROPPED) != 0
+            if has_ended and read_reply(machine, last_index) == NULL:
                 return last_index
     return add_input(machine, callee, fields, machine.actor.input_index, last_index)
 
@@ -80,8 +82,14 @@ def send_request(machine: Machine, callee: int, values: int) -> None:
 
 @compiled
 def end_request(machine: Machine, reply: int) -> None:
-    """The attempt of a callee ends. Its reply is lost unless the caller still waits."""
+    """The attempt of a callee ends. Its reply is lost unless the caller still waits.
+
+    The engine of a durable callee resumes it after a failure, which `IS_DROPPED` records.
+    """
+    is_durable = get_operation(machine, machine.actor.input_index).is_durable
     flags = Delivery.IS_STARTED | Delivery.IS_SETTLED
+    if is_durable and reply == FALSE and not have_faults_stopped(machine):
+        flags = Delivery.IS_STARTED | Delivery.IS_DROPPED
     write_cell(machine, get_acting_input(machine).delivery_cell, make_number(flags))
     if read_reply(machine, machine.actor.input_index) != NULL:
         _write_reply(machine, machine.actor.input_index, reply)
