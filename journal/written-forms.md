@@ -77,5 +77,10 @@ sender must send a literal, or forward a field of its own input, which is then s
 
 The first version took any field with two branches of different work. That split 237 of the 420 services of the generated
 company, whose handlers share most steps between those branches. The copies of those steps looked like conflicts: 115 new
-false hazards, and planning took 534 s in place of 20 s. Now the jobs must share no work, and no handler of that company
-is split. The price is a gap: one working step that both branches share keeps a handler without `messages` from being split.
+false hazards, and planning took 534 s in place of 20 s. The second version required jobs that share no work. One audit insert
+after the branches then brought the wrong proof back, and so did a `bool` as the selector. Allowing any shared step selected 115
+handlers of that company, and planning did not end within 100 s.
+
+Now a `bool` can be a selector, and jobs may share steps if their own steps meet on a target that no shared step has. No handler of
+that company is split. The price is a gap: a shared step on the target of an own step keeps a handler without `messages` from
+being split.

@@ -71,15 +71,24 @@ def restore_edit(edit: Edit) -> Edit:
     return replace(edit, text=format_type_suffixes(edit.text), path=path, step=step)
 
 
-def mark_selector(message: Message, field: str, values: tuple[str, ...]) -> Message:
-    selector = FieldType("list", values, message_types=values)
+def mark_selector(message: Message, field: str, values: tuple[str | bool, ...]) -> Message:
+    selector = FieldType("list", values, message_types=tuple(map(_format_type, values)))
     return replace(message, fields=message.fields | {field: selector})
 
 
 def list_message_types(message: Message) -> tuple[str, ...]:
     """Return no type if `message` has no selector."""
     selector = _find_selector(message)
-    return tuple(map(str, message.fields[selector].literals)) if selector else ()
+    return tuple(map(_format_type, message.fields[selector].literals)) if selector else ()
+
+
+def _format_type(value: object) -> str:
+    return str(value).lower() if isinstance(value, bool) else str(value)
+
+
+def _get_selector_value(message: Message, message_type: str) -> Constant:
+    literals = message.fields[_find_selector(message)].literals
+    return Constant(literals[list_message_types(message).index(message_type)])
 
 
 def _find_selector(message: Message) -> str:
@@ -88,7 +97,7 @@ def _find_selector(message: Message) -> str:
     if MESSAGE_FIELD in names:
         return MESSAGE_FIELD
     fields = ((name, message.fields[name]) for name in names)
-    return next((name for name, field in fields if field.message_types == field.literals), "")
+    return next((n for n, f in fields if f.message_types == (*map(_format_type, f.literals),)), "")
 
 
 def find_filtered_types(operation: Operation) -> set[str] | None:
@@ -120,7 +129,7 @@ def narrow_message(message: Message, message_type: str) -> Message:
         if field.message_types and message_type not in field.message_types
     }
     fields = {
-        name: FieldType("list", (message_type,))
+        name: FieldType("list", (_get_selector_value(message, message_type).value,))
         if name == selector
         else replace(field, message_types=())
         for name, field in message.fields.items()
@@ -153,7 +162,7 @@ def split_operation(
         member, messages = ("topic", topics) if isinstance(step, Publish) else ("target", callees)
         if (message := messages.get(getattr(step, member))) is None:
             return step
-        message_type = getattr(step.values.get(_find_selector(message)), "value", "")
+        message_type = _format_type(getattr(step.values.get(_find_selector(message)), "value", ""))
         if message_type not in list_message_types(message):
             return step
         fields = narrow_message(message, message_type).fields
@@ -183,7 +192,8 @@ def get_message_type(handler: Operation) -> str:
 def specialize_expression(handler: Operation, message: Message, value: Expression) -> Expression:
     """Convert `value`, an expression of the receiver of `message` that `handler` was built from."""
     selector: Expression = InputField(_find_selector(message))
-    value = _fold_constants(value, {selector: Constant(get_message_type(handler))})
+    known = {selector: _get_selector_value(message, get_message_type(handler))}
+    value = _fold_constants(value, known)
     defined = {name for step in iter_steps(handler.steps) for name in list_bound_names(step)}
     return _remove_undefined(value, handler.input, defined)
 
@@ -203,7 +213,8 @@ def _build_handler(operation: Operation, message_type: str, is_renamed: bool) ->
     channel = add_type_suffix(operation.topic or operation.name, message_type)
     selector = _find_selector(operation.input)
     message = narrow_message(operation.input, message_type)
-    steps = _specialize_block(operation.steps, {InputField(selector): Constant(message_type)})
+    selected = _get_selector_value(operation.input, message_type)
+    steps = _specialize_block(operation.steps, {InputField(selector): selected})
     kept = list(iter_steps(steps))
     defined = {name for step in kept for name in list_bound_names(step)}
 

@@ -462,7 +462,9 @@ class OperationAnalysis:
         self, step: Step, member: BindingMember, known: dict[Hashable, ValueSet]
     ) -> ValueSet:
         if isinstance(step, Read):
-            return self._get_column_values(step.table, member.member)
+            # Another definition of the binding can read a table with other columns.
+            has_column = Column(step.table, member.member) in self._service.columns
+            return self._get_column_values(step.table, member.member) if has_column else NO_VALUE
         if isinstance(step, Call | Lookup) and member.member == "outcome":
             timeouts = () if step.on_timeout is None else ("timeout",)
             return create_literal_set((*self._list_replies(step), *timeouts))

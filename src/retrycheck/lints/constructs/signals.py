@@ -7,7 +7,7 @@ from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.reachability import collect_reached_steps
 from retrycheck.lints.row_reactions import RowReactions
 from retrycheck.model.constructs.workflows import ARRIVAL_COLUMN
-from retrycheck.model.expressions import BindingMember
+from retrycheck.model.expressions import Binding, BindingMember, format_operand
 from retrycheck.model.steps import (
     Call,
     Insert,
@@ -125,15 +125,21 @@ def _find_wait(profile: ServiceProfile, table: str) -> tuple[str, Read]:
 def _list_dependent_steps(flow: DataFlow, read: Read, has_come: bool) -> list[Step]:
     """Return the steps that run only if the signal has won against the timer, or only if not."""
     arrival = BindingMember(read.binding or "", ARRIVAL_COLUMN)
-    own, other = (collect_reached_steps(flow, {arrival: v}, read) for v in (has_come, not has_come))
+    # A `durable` sender records the result, and binds it under its text.
+    operands = arrival, Binding(format_operand(arrival))
+    own, other = (
+        collect_reached_steps(flow, dict.fromkeys(operands, value), read)
+        for value in (has_come, not has_come)
+    )
     return [step for step in flow.steps if step.index in own and step.index not in other]
 
 
 def _list_late_steps(flow: DataFlow, signal: Step) -> list[Step]:
     """Return the steps that run only if the `as` of `signal` is false."""
-    read = next(iter(flow.steps[signal.index + 1 :]), None)
-    is_bound = isinstance(read, Read) and read.table == get_step_target(signal)
-    return _list_dependent_steps(flow, read, False) if isinstance(read, Read) and is_bound else []
+    for step in flow.steps[signal.index + 1 :]:
+        if get_step_target(step) == get_step_target(signal):
+            return _list_dependent_steps(flow, step, False) if isinstance(step, Read) else []
+    return []
 
 
 def _settles_input(step: Step) -> bool:

@@ -1,14 +1,24 @@
 """Give each definition of a binding its own name, unless one use can see several definitions.
 
 Exclusive branches may bind one name. The analyses follow a name to the step that defines it.
+`exists` does not join definitions with different sources, since their members differ.
 """
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from functools import partial, reduce
+from itertools import combinations
 
 from msgspec.structs import replace
 
-from retrycheck.model.expressions import Binding, Expression, get_binding_name, iter_nodes
+from retrycheck.model.expressions import (
+    Binary,
+    Binding,
+    Exists,
+    Expression,
+    get_binding_name,
+    iter_nodes,
+)
 from retrycheck.model.intent import OperationCounts
 from retrycheck.model.rewriting import map_count_expressions, map_expressions, map_operands
 from retrycheck.model.steps import (
@@ -21,6 +31,7 @@ from retrycheck.model.steps import (
     Transaction,
     get_blocks,
     get_expressions,
+    get_step_target,
     iter_count_expressions,
     iter_steps,
     list_bound_names,
@@ -44,11 +55,10 @@ def separate_bindings(
 
     def rename_uses(index: int | None, value: Expression) -> Expression:
         def rename_operand(operand: Expression) -> Expression:
-            name = get_binding_name(operand)
-            if name is None or (definition := groups.uses.get((name, index))) is None:
-                return operand
+            seen = sorted({new_names[each] for each in groups.uses.get((operand, index), ())})
             member = "name" if isinstance(operand, Binding) else "binding"
-            return replace(operand, **{member: new_names[definition]})
+            renamed: list[Expression] = [replace(operand, **{member: name}) for name in seen]
+            return reduce(partial(Binary, "or"), renamed or [operand])
 
         return map_operands(value, rename_operand)
 
@@ -64,10 +74,11 @@ def separate_bindings(
 
 
 class _DefinitionGroups:
-    """`uses` has one of the definitions that reach a use, by its name and its step's index."""
+    """`uses` has the definitions that reach a use, by the operand and its step's index."""
 
     def __init__(self, counts: OperationCounts) -> None:
-        self.uses: dict[tuple[str, int | None], _Definition] = {}
+        self.uses: dict[tuple[Expression, int | None], list[_Definition]] = {}
+        self._sources: dict[int, tuple[type, str]] = {}
         self._counts = counts
         self._parents: dict[_Definition, _Definition] = {}
 
@@ -78,6 +89,7 @@ class _DefinitionGroups:
         for step in steps:
             own = list(_iter_definitions([step]))
             self._parents.update(zip(own, own, strict=True))
+            self._sources[step.index] = type(step), get_step_target(step)
             reaching = reaching.union(own)
             self._join_uses(step, reaching)
             if isinstance(step, Return | Fail):
@@ -114,10 +126,13 @@ class _DefinitionGroups:
         counts = tuple(count for count in self._counts.counts if count.index == step.index)
         keys = (key.values for key in self._counts.effect_keys if key.index == step.index)
         values = (*get_expressions(step), *iter_count_expressions(counts), *sum(keys, ()))
-        names = set(map(get_binding_name, iter_nodes(values)))
-        for definition in (each for each in reaching if each[0] in names):
-            first = self.uses.setdefault((definition[0], step.index), definition)
-            self._parents[self._find_root(definition)] = self._find_root(first)
+        for operand in set(filter(get_binding_name, iter_nodes(values))):
+            seen = [each for each in reaching if each[0] == get_binding_name(operand)]
+            self.uses[operand, step.index] = seen
+            for first, second in combinations(seen, 2):
+                is_same_source = self._sources[first[1]] == self._sources[second[1]]
+                if is_same_source or not isinstance(operand, Exists):
+                    self._parents[self._find_root(second)] = self._find_root(first)
 
     def _find_root(self, definition: _Definition) -> _Definition:
         while self._parents[definition] != definition:
