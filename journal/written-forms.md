@@ -82,5 +82,5 @@ after the branches then brought the wrong proof back, and so did a `bool` as the
 handlers of that company, and planning did not end within 100 s.
 
 Now a `bool` can be a selector, and jobs may share steps if their own steps meet on a target that no shared step has. No handler of
-that company is split. The price is a gap: a shared step on the target of an own step keeps a handler without `messages` from
+that company is split. The second pass drops its hazards on the targets of shared steps, one of which cost a correct model its proof. The price is a gap: a shared step on the target of an own step keeps a handler without `messages` from
 being split.

@@ -1,18 +1,19 @@
 """Builds the model in which each type of message or request has a channel of its own."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.data_flows import is_marked_as_work
 from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.selectors import Selector, find_selector
 from retrycheck.model.declarations import Message, Model, Operation, Service
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.intent import OperationCounts
 from retrycheck.model.rewriting import map_count_expressions
-from retrycheck.model.steps import Let, iter_steps
+from retrycheck.model.steps import Let, get_step_target, iter_steps
 from retrycheck.model.type_channels import (
     get_message_type,
     list_message_types,
@@ -54,6 +55,18 @@ def split_model(source: ModelIndex, previous: Model | None) -> Model | None:
             model.intent, open_topics=tuple(sorted((*model.intent.open_topics, *open_topics)))
         ),
     )
+
+
+def collect_shared_work(declared: Service, written: Service) -> set[tuple[str, str]]:
+    """Return the operation and target of each working step that several jobs of a selector run."""
+    copies = Counter(
+        (name, get_step_target(step), step.index)
+        for handler in written.operations.values()
+        if (name := remove_type_suffixes(handler.name)) != handler.name
+        if not list_message_types(declared.operations[name].input)
+        for step in filter(is_marked_as_work, iter_steps(handler.steps))
+    )
+    return {(name, target) for (name, target, _), count in copies.items() if count > 1}
 
 
 def _map_typed_channels(index: ModelIndex) -> dict[Channel, Message]:

@@ -19,7 +19,7 @@ from retrycheck.model.type_channels import (
 )
 from retrycheck.planner.derivations import Derivation, select_readers, update_queries
 from retrycheck.planner.forked_queries import iter_query_jobs, iter_query_results
-from retrycheck.planner.split_models import split_model
+from retrycheck.planner.split_models import collect_shared_work, split_model
 from retrycheck.premises.contexts import find_changes
 from retrycheck.relations.index import ModelIndex
 from retrycheck.relations.profiles import ServiceProfile
@@ -87,6 +87,9 @@ def build_typed_plan(
             known = old.derivations.get(name, Derivation())
             updated = yield from update_queries(profiles[name], known, own_jobs, results)
             hazards = (_restore_names(each, model) for each in iter_query_hazards(updated.queries))
+            # The copies of one step would conflict. The lints of the declared model cover it.
+            shared = collect_shared_work(model.services[name], written.services[name])
+            hazards = (each for each in hazards if (each.operation, each.target) not in shared)
             plan.derivations[name], plan.hazards[name] = updated, merge_hazards(hazards)
     return plan
 
