@@ -12,7 +12,7 @@ An independent test of declared intent, by a model, found these. Each was a wron
 | Deleting `after_failure: block` gave a proof | An absent order was the weakest one in the test for waiting | It is the strictest | `absent_after_failure` |
 | Deleting `delivery: at_most_once` gave a proof | A drop was free only if the input had no retry | A drop after a failed attempt is free | `absent_delivery` |
 | A caller with `delivery: best_effort` never gave up | Each request was taken to be retried | A declared drop is honoured. Otherwise the proof lists `callers-retry` | `declared_caller_gives_up` |
-| A correct flow was disproven: a `durable` callee crashed, and its caller went on | Each request of a callee had one attempt | Until faults stop, a durable callee that fails is resumed. One that fails afterwards, as by waiting for a signal, still is not | `resumed_callee` |
+| A correct flow was disproven: a `durable` callee crashed, and its caller went on | Each request of a callee had one attempt | A durable callee that has failed is resumed once, when faults have stopped. Resuming it earlier let one that waits for a signal run beside ever more requests, up to a limit | `resumed_callee`, `waiting_callee` |
 | An index out of bounds in the kernel | The memo outlived a component, although an expiry reads the active inputs | It is cleared for each composed component. No other actor without consumers depends on them | `expiry_in_two_components` |
 | `once_per: applied` had no answer | The internal counter had that name | Its name has a space | `name_applied` |
 

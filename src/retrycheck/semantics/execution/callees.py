@@ -48,7 +48,8 @@ def send_request(transition: Transition, point: Send, values: NamedData) -> None
 def end_request(transition: Transition, reply: CalleeReply) -> None:
     """The attempt of a callee ends. Its reply is lost unless the caller still waits.
 
-    The engine of a durable callee resumes it after a failure, which `is_dropped` records.
+    A durable callee that fails `is_dropped`, and is resumed once faults have stopped. A resend
+    stands for an earlier resumption, which could run beside ever more requests.
     """
     index = transition.attempt.input_index
     is_awaited = transition.state.deliveries[index].reply is not None

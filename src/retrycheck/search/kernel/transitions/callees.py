@@ -84,7 +84,7 @@ def send_request(machine: Machine, callee: int, values: int) -> None:
 def end_request(machine: Machine, reply: int) -> None:
     """The attempt of a callee ends. Its reply is lost unless the caller still waits.
 
-    The engine of a durable callee resumes it after a failure, which `IS_DROPPED` records.
+    A durable callee that fails `IS_DROPPED`, and is resumed once faults have stopped.
     """
     is_durable = get_operation(machine, machine.actor.input_index).is_durable
     flags = Delivery.IS_STARTED | Delivery.IS_SETTLED
