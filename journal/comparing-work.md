@@ -33,6 +33,20 @@ All 18 now fail the gate, and no further repair in `tests/cases` does. Those rul
 Of 1,000 mutants of a fourth seed, 354 stayed proven and 32 passed. Their author read all (model-labelled): three deleted the test behind a status such as `taken`, which is now a weakening.
 The others reorder steps, move one that needs no transaction, drop a redundant test, or negate a test of an input field.
 
+**Noise.** `python -m benchmarks.gate_accuracy` (seed 1, 200 edits) before and after this release. The second pair of columns has `--wide-share 0` and no seeded bug in the base, which still has findings from absent facts.
+The generator labels the edits, and no reviewer has. Both releases block every edit with a seeded bug.
+
+| Edits without a seeded bug | Before | After | Before, without bugs | After, without bugs |
+|---|---|---|---|---|
+| Passed | 104 | 99 | 90 | 77 |
+| Blocked for the review of a mark | 42 | 36 | 66 | 56 |
+| Blocked by a new unknown | 23 | 32 | 13 | 27 |
+| Blocked by a new counterexample | 3 | 3 | 0 | 0 |
+| Blocked beside a known finding, or by another weakening | 17 | 19 | 15 | 24 |
+
+So the gate blocks more than before, and far more than the goal of 5%. Of the 18 further blocks, one deletes a call, and two add an operation below the default level.
+The other 15 are beside a finding or an unproven dependency. Two of them were traced to a receiver whose proof needs the order of its senders, and the rest were not.
+
 **Wrong guesses.**
 
 - A deleted step passed if another route did its work with the same key, as in the last step of a safe order. Three mutants deleted real work that way, because the other route had other values or a condition. The exemption is gone.
