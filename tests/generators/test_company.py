@@ -174,6 +174,9 @@ def test_with_all_facts_only_seeded_bugs_keep_obligations_from_being_proven():
     causes = {n: obligations[n].cause for n in company.seeded_bugs}
     assert causes.pop(UNCONFIRMED_BUG) == "unconfirmed"
     assert {obligations[name].verdict for name in causes} == {"disproven"}
+    # A true fault that was not seeded: its sender has already stored the version that it guards.
+    skipped_work = obligations.pop("compliance_gateway.track_parcel/recoverability")
+    assert skipped_work.cause == "unconfirmed" and "index_parcel" in skipped_work.reason
     faulty_services = {name.split(".")[0] for name in company.seeded_bugs}
     for name, obligation in obligations.items():
         if obligation.verdict != "proven" and name.split(".")[0] not in faulty_services:
