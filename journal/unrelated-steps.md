@@ -59,7 +59,7 @@ Once the first set proved nothing, nine further rewrites were written and run on
 | An insert in each branch with work | 4 | Any write after a miss counted as undoing. One is a real repair |
 | A counter that all operations share | 33 | Any table that both write counted as a tombstone. It must now decide a step |
 | One name bound by a read in two branches | 18 | The lints found no definition. They take the first |
-| The steps of each subscriber moved into a callee | counted apart | Most lints ask for the topic of an operation |
+| The steps of each subscriber moved into a callee | 76, see [forwarded callees](forwarded-callees.md) | Most lints ask for the topic of an operation |
 
 A lint also yields a hazard for each target now, since an `accept` of the first hid the others.
 

@@ -18,6 +18,7 @@ from tests.support.bug_cases import BUG_DIRECTORY
 from tests.support.hiding_rewrites import HIDING_REWRITES, rewrite_faulty_case
 from tests.support.models import load_document, load_path, read_expected_verdicts
 from tests.support.random_slices import IS_LONG_MODE
+from tests.support.rewrites import read_case
 from tests.support.runs import get_obligations, run_model
 
 SAMPLE_SIZE = 100
@@ -34,6 +35,21 @@ REPAIRS = {
 }
 
 
+# No lint finds these behind a subscriber that only forwards its message.
+OPEN_FAULTS = {
+    ("move_steps_into_callee", name)
+    for name in (
+        "erased_by_subscriber_bug",
+        "forwarding_publisher_bug",
+        "null_key_tested_elsewhere_bug",
+        "provider_as_shared_mark_bug",
+        "provider_mark_two_services_bug",
+        "replica_misses_earlier_input_bug",
+        "skipped_by_subscriber_bug",
+    )
+}
+
+
 def iter_parameters():
     for path in list_case_paths():
         names = list_faulty_obligations(read_expected_verdicts(path), FAULTY_VERDICTS)
@@ -42,12 +58,19 @@ def iter_parameters():
             name = f"{rewrite}-{path.relative_to(TEST_DIRECTORY).with_suffix('')}"
             is_sampled = zlib.crc32(name.encode()) % SAMPLE_SIZE == 0
             is_selected = IS_LONG_MODE or is_sampled or name in PINNED_IDS
-            if (
-                is_selected
-                and path.stem not in CORRECT_MODELS
-                and (rewrite, path.stem) not in REPAIRS
+            excluded = REPAIRS | OPEN_FAULTS
+            if is_selected and not (
+                path.stem in CORRECT_MODELS or (rewrite, path.stem) in excluded
             ):
                 yield pytest.param(path, rewrite, names, id=name)
+
+
+def is_wholly_proven(case):
+    """An undeclared `once_per` says nothing about the fault."""
+    return all(
+        each.effective_verdict in PASSING_VERDICTS or each.cause == "undeclared_intent"
+        for each in run_model(load_document(case.document)).obligations
+    )
 
 
 def list_passing_obligations(loaded, names):
@@ -59,6 +82,17 @@ def list_passing_obligations(loaded, names):
 @pytest.mark.parametrize(("path", "rewrite", "names"), list(iter_parameters()))
 def test_unrelated_change_hides_no_fault(path, rewrite, names):
     case = rewrite_faulty_case(path, rewrite)
+    if case and rewrite == "move_steps_into_callee":
+        # The fault moves to another obligation.
+        assert not is_wholly_proven(case) or is_wholly_proven(read_case(path))
+        return
     passing = list_passing_obligations(load_document(case.document), names) if case else []
     # A model can accept one of its own findings.
     assert not passing or passing == list_passing_obligations(load_path(path), passing)
+
+
+@pytest.mark.xfail(strict=True, reason="No lint finds these faults behind a forwarding subscriber.")
+@pytest.mark.parametrize(("rewrite", "name"), sorted(OPEN_FAULTS))
+def test_forwarding_subscriber_hides_no_fault(rewrite, name):
+    (path,) = BUG_DIRECTORY.rglob(f"{name}.yaml")
+    assert not is_wholly_proven(rewrite_faulty_case(path, rewrite))

@@ -103,6 +103,9 @@ def count_work(scale, operation):
         }
         report = asyncio.run(run_edit())
     counts = Counter({label: spy.call_count for label, spy in spies.items()})
+    # Whether the lints also see the edited service in a second form depends on its neighbors.
+    forms = Counter(id(call.args[0]) for call in spies["lint queries"].call_args_list)
+    counts["lint queries"] = max(forms.values())
     counts["checks"] = len(executor.tasks)
     counts["sent kilobytes"] = len(msgspec.msgpack.encode(executor.tasks)) // 1000
     known_digests = {chunk.digest for chunk in base_report.chunks}

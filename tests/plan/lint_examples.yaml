@@ -29,6 +29,7 @@ external-read: {model: bugs/races/stale_read_through_provider/two_providers_bug,
 fallback: {model: bugs/dependencies/dead_letter_refund/refund_bug, obligation: fulfilment.dispatch/idempotency}
 fault-answer: {model: bugs/lost_work/query_answers_no_after_fault/lagging_bug, obligation: w.s/recoverability}
 forwarded-null: {model: bugs/scenarios/null_tested_by_callee/tested_by_callee_bug, obligation: api.transfer/idempotency}
+forwarded-sibling: {model: bugs/dependencies/adapter_hides_lints/shared_inbox_bug, obligation: shop.ship/recoverability}
 guarded-amount: {model: bugs/lost_work/high_water_mark_drops_work/toll_row_behind_snapshot_bug, obligation: fleet.track/recoverability}
 ignored-decline: {model: bugs/dependencies/callee_ignores_decline/untested_outcome_bug, obligation: orders.place/recoverability}
 ignored-miss: {model: bugs/races/ignored_miss_variants/miss_of_delete_before_call_bug, obligation: shop.redeem/race_freedom}

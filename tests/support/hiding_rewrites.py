@@ -345,6 +345,7 @@ HIDING_REWRITES = {
         add_audit_message,
         add_shared_statistics,
         add_insert_beside_work,
+        move_steps_into_callee,
         join_bindings,
         accept_repeated_email,
         accept_lost_email,

@@ -26,6 +26,7 @@ from retrycheck.lints.early_reads import iter_early_jobs, iter_early_queries, it
 from retrycheck.lints.external_reads import iter_external_reads, iter_shared_lookups
 from retrycheck.lints.fault_answers import iter_fault_answers
 from retrycheck.lints.forwarded_nulls import iter_forwarded_nulls
+from retrycheck.lints.forwarded_siblings import iter_forwarded_siblings
 from retrycheck.lints.guarded_amounts import iter_guarded_amounts
 from retrycheck.lints.ignored_declines import iter_ignored_declines
 from retrycheck.lints.ignored_misses import iter_ignored_misses
@@ -190,6 +191,7 @@ ANALYSES: tuple[Analysis[Any], ...] = (
     Analysis(
         _get_relations,
         Lint("remote-mark", iter_remote_marks),
+        Lint("forwarded-sibling", iter_forwarded_siblings),
     ),
     Analysis(
         _get_relations,

@@ -22,7 +22,12 @@ from retrycheck.model.linking.indexes import find_replaced_keys
 from retrycheck.model.lists import is_padding
 from retrycheck.planner.derivations import Derivation, select_readers, update_queries
 from retrycheck.planner.forked_queries import iter_query_jobs, iter_query_results
-from retrycheck.planner.typed_hazards import TypedPlan, build_typed_plan, find_changed_services
+from retrycheck.planner.typed_hazards import (
+    FORMS,
+    TypedPlan,
+    build_typed_plan,
+    find_changed_services,
+)
 from retrycheck.premises.checks import Check, Layers, SharedSlice
 from retrycheck.premises.composed_checks import ComposedCheck
 from retrycheck.premises.contexts import (
@@ -218,7 +223,7 @@ class RunPlan:
     services: dict[str, ServicePlan] = field(default_factory=dict)
     derivations: dict[str, Derivation] = field(default_factory=dict)
     settling_ids: dict[str, set[str]] = field(default_factory=dict)
-    typed: TypedPlan | None = None
+    forms: tuple[TypedPlan | None, ...] = (None,) * len(FORMS)
 
     def list_member_services(self, premise: Premise) -> Collection[str]:
         channel = premise.channel
@@ -280,7 +285,9 @@ class Planner:
         changes = find_changes(parent.index.relations, index.relations) if parent else set()
         derived = DerivedRelations(index.relations, parent.derived if parent else None, changes)
         parent = parent or RunPlan(index, options, derived)
-        typed = yield from build_typed_plan(index, parent.typed)
+        forms = []
+        for form, previous in zip(FORMS, parent.forms, strict=True):
+            forms.append((yield from build_typed_plan(form, index, previous)))
         plan = RunPlan(
             index,
             options,
@@ -288,12 +295,12 @@ class Planner:
             parent.services.copy(),
             parent.derivations.copy(),
             parent.settling_ids.copy(),
-            typed,
+            tuple(forms),
         )
         # The contexts of `stale` are built again, and only the lints of the others in `names`.
         stale = model.services.keys() - (parent.services if parent.options == options else ())
         stale.update(select_readers(parent.derivations, "context_reads", changes))
-        stale |= find_changed_services(parent.typed, typed)
+        stale.update(*map(find_changed_services, parent.forms, forms))
         names = stale.union(select_readers(parent.derivations, "query_reads", changes))
         for name in names:
             plan.services.pop(name, None)
@@ -372,8 +379,8 @@ class Planner:
         context, reads = draft
         view, profile = create_view(plan.derived, reads), plan.index.profiles[name]
         hazards = collect_hazards(view, profile, derivation.queries)
-        if plan.typed is not None:
-            hazards = merge_hazards((*hazards, *plan.typed.hazards.get(name, ())))
+        for form in filter(None, plan.forms):
+            hazards = merge_hazards((*hazards, *form.hazards.get(name, ())))
         plan.services[name] = self._get_service_plan(plan, name, context, hazards)
         plan.derivations[name] = derivation._replace(context_reads=reads)
         plan.settling_ids[name] = {each for hazard in hazards for each in hazard.obligations}

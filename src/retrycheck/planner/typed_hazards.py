@@ -1,8 +1,9 @@
-"""Runs the lints again on the model in which each type of input has a channel of its own."""
+"""Runs the lints again on forms of the model that show what the declared one hides from them."""
 
 import contextlib
-from collections.abc import Generator
+from collections.abc import Callable, Container, Generator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -19,12 +20,17 @@ from retrycheck.model.type_channels import (
 )
 from retrycheck.planner.derivations import Derivation, select_readers, update_queries
 from retrycheck.planner.forked_queries import iter_query_jobs, iter_query_results
+from retrycheck.planner.forwarded_callees import (
+    restore_caller_path,
+    select_affected_services,
+    write_callees_as_subscribers,
+)
 from retrycheck.planner.split_models import collect_shared_work, split_model
 from retrycheck.premises.contexts import find_changes
 from retrycheck.relations.index import ModelIndex
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.views import DerivedRelations
-from retrycheck.schema.facts import Fact
+from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.slices.values import Hazard, merge_hazards
 
 _PROFILES = WeakValueDictionary[tuple[str, bytes], ServiceProfile]()
@@ -40,6 +46,28 @@ class TypedPlan:
     hazards: dict[str, tuple[Hazard, ...]] = field(default_factory=dict)
 
 
+class Form(NamedTuple):
+    """`write` gets the model that it returned for the parent, and returns `None` for no change."""
+
+    write: Callable[[ModelIndex, Model | None], Model | None]
+    select_linted_services: Callable[[ModelIndex, Model], set[str]]
+    restore_path: Callable[[FactPath], FactPath]
+    collect_shared_work: Callable[[Service, Service], Container[tuple[str, str]]] = lambda *_: ()
+
+
+def _select_split_services(source: ModelIndex, written: Model) -> set[str]:
+    """A selector only splits a receiver, which few lints of other services would notice."""
+    model = source.model
+    has_messages = any(map(list_message_types, model.topics.values()))
+    return {n for n, s in written.services.items() if has_messages or s is not model.services[n]}
+
+
+FORMS = (
+    Form(split_model, _select_split_services, restore_fact_path, collect_shared_work),
+    Form(write_callees_as_subscribers, select_affected_services, restore_caller_path),
+)
+
+
 def find_changed_services(old: TypedPlan | None, new: TypedPlan | None) -> set[str]:
     """Return the services whose hazards differ."""
     before, after = (plan.hazards if plan else {} for plan in (old, new))
@@ -48,11 +76,11 @@ def find_changed_services(old: TypedPlan | None, new: TypedPlan | None) -> set[s
 
 
 def build_typed_plan(
-    source: ModelIndex, parent: TypedPlan | None
+    form: Form, source: ModelIndex, parent: TypedPlan | None
 ) -> Generator[None, None, TypedPlan | None]:
-    """Yield after each operation. Return `None` if no channel has several types."""
+    """Yield after each operation. Return `None` if `form` is the model itself."""
     model = source.model
-    if (written := split_model(source, parent.index.model if parent else None)) is None:
+    if (written := form.write(source, parent.index.model if parent else None)) is None:
         return None
 
     def get_profile(service: Service) -> ServiceProfile:
@@ -68,9 +96,7 @@ def build_typed_plan(
     derived = DerivedRelations(index.relations, parent.derived if parent else None, changes)
     old = parent or TypedPlan(index, derived)
     plan = TypedPlan(index, derived, old.derivations.copy(), old.hazards.copy())
-    # A selector only splits a receiver, which few lints of other services would notice.
-    has_messages = any(map(list_message_types, model.topics.values()))
-    linted = {n for n, s in written.services.items() if has_messages or s is not model.services[n]}
+    linted = form.select_linted_services(source, written)
     for name in old.derivations.keys() - linted:
         del plan.derivations[name], plan.hazards[name]
     names = find_replaced_keys(old.index.profiles, index.profiles) | (
@@ -86,22 +112,23 @@ def build_typed_plan(
         for name, own_jobs in jobs.items():
             known = old.derivations.get(name, Derivation())
             updated = yield from update_queries(profiles[name], known, own_jobs, results)
-            hazards = (_restore_names(each, model) for each in iter_query_hazards(updated.queries))
+            found = iter_query_hazards(updated.queries)
+            hazards = (_restore_names(form, each, model) for each in found)
             # The copies of one step would conflict. The lints of the declared model cover it.
-            shared = collect_shared_work(model.services[name], written.services[name])
+            shared = form.collect_shared_work(model.services[name], written.services[name])
             hazards = (each for each in hazards if (each.operation, each.target) not in shared)
             plan.derivations[name], plan.hazards[name] = updated, merge_hazards(hazards)
     return plan
 
 
-def _restore_names(hazard: Hazard, model: Model) -> Hazard:
-    consumed = (restore_fact_path(fact.path) for fact in hazard.consumed_facts)
+def _restore_names(form: Form, hazard: Hazard, model: Model) -> Hazard:
+    consumed = (form.restore_path(fact.path) for fact in hazard.consumed_facts)
     return replace(
         hazard,
         operation=remove_type_suffixes(hazard.operation),
         target=remove_type_suffixes(hazard.target),
         reason=format_type_suffixes(hazard.reason),
-        missing_facts=tuple(dict.fromkeys(map(restore_fact_path, hazard.missing_facts))),
+        missing_facts=tuple(dict.fromkeys(map(form.restore_path, hazard.missing_facts))),
         consumed_facts=tuple(Fact(path, model.facts[path]) for path in dict.fromkeys(consumed)),
         edits=tuple(map(restore_edit, hazard.edits)),
     )

@@ -286,6 +286,14 @@ LINT_TEXTS = {
         "Declare the field `{optional: T}` and handle `null`. If only other senders omit it, "
         "declare it optional only in the message to that receiver.",
     ),
+    "forwarded-sibling": LintText(
+        ("recoverability",),
+        "Two handlers get one message, at least one of them as the callee of a subscriber that "
+        "only forwards it. One changes a row that decides the work of the other.",
+        "Both callees insert the same inbox row, so only the first does its work.",
+        "Give each handler a row of its own, as by a literal in the key, or let one send the input "
+        "of the other. If either order is right, `accept` the finding.",
+    ),
     "guarded-amount": LintText(
         ("recoverability",),
         "A version guard stores the newest state and skips a late input, but that input also "
