@@ -41,7 +41,7 @@ A directory is also locked for the instance that its servers use, so it never se
 - **A log that was not written after a reset is obsolete.** An idle production log then looked obsolete to a staging copy. The time of its last use counts now.
 - **A checkpoint has the tokens of `admin` soon enough.** A test stopped the server 0.4 s after `create-token`, and lost the token with the store. `admin` now waits for a checkpoint on every kind of store.
 
-A second independent test, by a model, found seven faults in the first version. Each has a test now.
+A second independent test, by a model, found eleven faults in the first two versions. Each has a test now.
 
 | Fault | Fix |
 |---|---|
@@ -49,7 +49,10 @@ A second independent test, by a model, found seven faults in the first version. 
 | A revocation while no server ran was only in the store and in the log of `admin` | `admin` saves it in the servers' checkpoints on its machine. From another machine it can only warn: to refuse a revocation would be worse |
 | A reset under another URL used no old log, and so revived tokens | The restore itself repeats the revocations of the logs that the backup names |
 | A returning log removed a later policy | It restores one only if the store had not reached its version |
-| A new PostgreSQL looked like a former primary, since a table gets the same identifier in each new cluster | Only a row of an instance before the failover shows one. The system identifier would be exact, but servers of 0.2.0 would not recognize the instance |
+| A new PostgreSQL looked like a former primary, since a table gets the same identifier in each new cluster | A server compares the system identifier. The first fix looked for a row of an earlier instance, and so served a former primary that had only been paused |
+| A cloned disk has the identifier of a log, so a restore did not wait for the clone's server | A log has an empty file for each of its servers, which a clone or an old copy lacks |
+| A log that was deleted under its server came back without its identifier, and was then awaited for ever | The server writes the identifier again |
+| An earlier log that is read-only blocked the move | The move continues without the entry of the successor, and asks for a new backup |
 | After a downgrade, 0.2.0 waited for the row of a stopped server | That row has an empty `store_instance` |
 
 ## What no rule can fix

@@ -1,6 +1,8 @@
 """After an asynchronous failover, the store waits for each log that can have later writes."""
 
 import shutil
+import signal
+from pathlib import Path
 
 import pytest
 
@@ -15,6 +17,9 @@ from tests.support.api import Api
 from tests.support.cluster import get_metric, kill_process_tree, wait_until
 from tests.support.operators import HIDE_OTHER_LOGS
 from tests.support.postgres import PostgresServer
+from tests.support.replicated_store import signal_process_tree
+
+COUNT_CHECKED_SERVERS = "SELECT count(*) FROM log_keepers WHERE timeline = '00000002'"
 
 
 class SeparateMachines(AsynchronousPair):
@@ -78,15 +83,25 @@ def test_accepted_loss_keeps_a_policy_that_a_log_has(pair, tmp_path):
     assert list(project["policy"]["tiers"]) == ["money"]
 
 
-def test_server_does_not_return_to_a_former_primary(pair):
+@pytest.mark.parametrize("is_restarted", [True, False])
+def test_server_does_not_return_to_a_former_primary(pair, is_restarted):
     writes = AcknowledgedWrites(pair.deployment, pair.servers[0])
     pair.stop_replication()
-    pair.fail_over()
-    for server in pair.servers:
-        writes.verify_writes(server)
-    pair.primary.start()
-    sessions = "pg_stat_activity WHERE application_name = 'retrycheck'"
-    pair.standby.query(f"SELECT pg_terminate_backend(pid) FROM {sessions}")
+    path = Path(pair.primary.query("SHOW data_directory")[0][0], "postmaster.pid")
+    pid = int(path.read_text().split()[0])
+    with pytest.MonkeyPatch.context() as patch:
+        if not is_restarted:
+            patch.setattr(pair.primary, "kill", lambda: signal_process_tree(pid, signal.SIGSTOP))
+        pair.fail_over()
+    try:
+        wait_until(lambda: pair.standby.query(COUNT_CHECKED_SERVERS) == [(2,)])
+        for server in pair.servers:
+            writes.verify_writes(server)
+    finally:
+        pair.primary.start() if is_restarted else signal_process_tree(pid, signal.SIGCONT)
+    pair.standby.kill()
+    wait_for_loss(pair.servers[0], writes.token, next(iter(writes.reports)))
+    pair.standby.start()
     for server in pair.servers:
         writes.verify_writes(server)
     api = Api(pair.servers[0].url, writes.token)

@@ -24,6 +24,18 @@ from tests.support.operators import Site, run_admin_on, wait_for_complete_log
 from tests.support.stores import Store
 
 RESET = "--discard-later-writes"
+PROTECT_OLD_LOG = """
+from retrycheck.service.storage.acknowledgements.directory import LogDirectory
+
+write_file = LogDirectory._write_file
+
+def refuse_write(self, *arguments):
+    if self.path.name == "old-log":
+        raise PermissionError("read-only")
+    write_file(self, *arguments)
+
+LogDirectory._write_file = refuse_write
+"""
 SLOW_CHECKS = """
 from retrycheck.service import node
 node.CHECK_INTERVAL_SECONDS = 3.0
@@ -334,3 +346,39 @@ def test_stopped_server_has_no_instance_that_an_earlier_release_would_await(site
     site.stop_servers("a")
     with contextlib.closing(Store(site.store_url)) as store:
         assert store.query("SELECT timeline, store_instance FROM log_keepers") == [("", "")]
+
+
+def test_restored_store_waits_for_a_server_whose_log_is_a_clone(site):
+    writes = AcknowledgedWrites(site, first := site.start_named_server("a"))
+    site.stop_servers("a")
+    shutil.copytree(site.get_log_path("a"), site.get_log_path("b"))
+    _, second = site.start_servers("a", "b")
+    path = site.write_backup()
+    site.stop_servers("a")
+    writes.write_runs(second, 1)
+    site.stop_servers("b")
+    site.replace_store(path)
+    site.start_named_server("a", should_wait=False)
+    assert f":{second.port}" in wait_for_refused_start(first)
+    site.start_named_server("b")
+    writes.verify_writes(second)
+
+
+def test_log_that_was_deleted_under_its_server_completes_a_restore(site):
+    writes = AcknowledgedWrites(site, server := site.start_named_server("a"))
+    site.get_log_path("a").rename(site.directory / "deleted")
+    wait_until(lambda: list(site.get_log_path("a").glob("*.segment")))
+    path = site.write_backup()
+    writes.write_runs(server, 1)
+    site.stop_servers("a")
+    site.replace_store(path)
+    writes.verify_writes(site.start_named_server("a"))
+
+
+def test_move_completes_from_a_log_that_it_cannot_write(machine):
+    writes = AcknowledgedWrites(machine, server := machine.start_named_server("a", "old"))
+    path = machine.write_backup()
+    writes.write_runs(server, 1)
+    machine.stop_servers("a")
+    machine.replace_store(path)
+    writes.verify_writes(machine.start_named_server("a", prelude=PROTECT_OLD_LOG))

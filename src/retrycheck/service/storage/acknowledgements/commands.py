@@ -47,7 +47,7 @@ class CommandLog(AcknowledgementLog):
             await super().synchronize()
         state = await self._read_state()
         running = [state.keepers[i] for i in state.server_ids & state.keepers.keys()]
-        if not state.is_asynchronous and any(k.directory_id == self.directory.id for k in running):
+        if not state.is_asynchronous and any(map(self.directory.is_log_of, running)):
             return True
         if running and await wait_for_witnesses(self.database, _WITNESS_SECONDS):
             return True
@@ -67,7 +67,7 @@ class CommandLog(AcknowledgementLog):
                         is_saved = True
         return is_saved
 
-    def claim_directory(self, state: StoreState) -> str | None:
+    async def find_conflict(self, state: StoreState) -> str | None:
         if self.identity is None or _is_log_of_store(self.directory, self.identity, state):
             return None
         if _is_command_log(self.directory.read_checkpoint(self.identity)):
@@ -120,9 +120,7 @@ def _describe_other_logs(state: StoreState, directory: LogDirectory | None) -> l
     return [
         counts.describe_keeper(keeper)
         for keeper in state.list_unchecked_keepers()
-        if directory is None
-        or keeper.directory_id != directory.id
-        or keeper.store_instance in marks
+        if directory is None or not directory.is_log_of(keeper) or keeper.store_instance in marks
     ]
 
 

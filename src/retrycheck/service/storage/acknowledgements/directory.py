@@ -24,6 +24,8 @@ from retrycheck.service.storage.blobs import DIGEST_BYTES
 from retrycheck.service.storage.urls import SQLITE_PREFIX
 
 DIRECTORY_VARIABLE = "RETRYCHECK_LOG_DIR"
+# The log of such a server has an empty file with its identifier. Those of 0.2.0 have no prefix.
+SERVER_ID_PREFIX = "server-"
 
 _SEGMENT_SUFFIX, _CHECKPOINT_SUFFIX, _RUNS_SUFFIX = ".segment", ".checkpoint", ".runs"
 _INSTANCE_SUFFIX = ".instance"
@@ -62,16 +64,16 @@ def _compute_name(text: str) -> str:
     return hashlib.sha256(text.encode(errors="surrogateescape")).hexdigest()[:16]
 
 
-def _read_or_create_id(path: Path) -> str:
+def _read_or_create_id(path: Path, content: bytes | None = None) -> bytes:
     """Of concurrent processes, only one creates the link, and none reads it half written."""
     if not path.exists():
         with replace_file(own_path := path.with_name(f".{secrets.token_hex(8)}")) as file:
             adopt_owner(file.fileno(), path.parent)
-            file.write(own_path.name.encode())
+            file.write(content or own_path.name.encode())
         with contextlib.suppress(FileExistsError):
             path.hardlink_to(own_path)
         own_path.unlink()
-    return hashlib.sha256(path.read_bytes()).hexdigest()[:16]
+    return path.read_bytes()
 
 
 def open_other_directory(keeper: Keeper, location: str) -> "LogDirectory | None":
@@ -95,12 +97,27 @@ class LogDirectory:
         self.path = path.absolute()
         try:
             self._create_directory()
-            self.id = _read_or_create_id(self.path / "id")
+            self._id_content = _read_or_create_id(self.path / "id")
         except OSError as error:
             message = f"cannot keep the acknowledgement log in {self.path}; give --log-dir: {error}"
             raise ConfigurationError(message) from error
+        self.id = hashlib.sha256(self._id_content).hexdigest()[:16]
         self._confirmed_counts: dict[Path, tuple[int, int]] = {}
         self._instance_file: IO[bytes] | None = None
+
+    def add_server(self, server_id: str) -> None:
+        """Record that this server writes here, also after the directory was deleted under it."""
+        if not (path := self.path / server_id).exists():
+            self._create_directory()
+            _read_or_create_id(self.path / "id", self._id_content)
+            self._write_file(path.name, b"")
+
+    def is_log_of(self, keeper: Keeper) -> bool:
+        """A clone or an old copy has the identifier of a log, but not its later servers."""
+        return keeper.directory_id == self.id and (
+            not keeper.server_id.startswith(SERVER_ID_PREFIX)
+            or (self.path / keeper.server_id).exists()
+        )
 
     def lock_instance(self, instance: str) -> None:
         """Declare, until `unlock_instance` or the end of this process, which store it serves."""

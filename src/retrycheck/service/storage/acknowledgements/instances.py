@@ -14,7 +14,7 @@ from retrycheck.service.storage.acknowledgements import counts
 from retrycheck.service.storage.acknowledgements.counts import Keeper, Segment, StoreState
 from retrycheck.service.storage.acknowledgements.directory import LogDirectory, open_other_directory
 from retrycheck.service.storage.database import Database
-from retrycheck.service.storage.transactions import Mode, Transaction
+from retrycheck.service.storage.transactions import Mode, StoreUnavailableError, Transaction
 
 # A restart of PostgreSQL looks like a snapshot of its disk, so the wait has no timeout. Only the
 # replicated store gets this one: its nodes detect an old disk themselves, and it must start again
@@ -26,10 +26,11 @@ _LOGGER = logging.getLogger(__name__)
 
 
 class InstanceCheck:
-    """The check of one server, whose log has `directory_id`, of the store at `location`."""
+    """The check of one server, whose log is `directory`, of the store at `location`."""
 
-    def __init__(self, directory_id: str, location: str) -> None:
-        self._directory_id, self._location = directory_id, location
+    def __init__(self, directory: LogDirectory, location: str) -> None:
+        self._directory, self._directory_id, self._location = directory, directory.id, location
+        self._system_ids: dict[str, int] = {}
         # The logs of other servers on this machine that no other store uses, by their identifiers.
         self._directories: dict[str, LogDirectory] = {}
         # The last state in which this server awaited no log. It has followed all counts since.
@@ -50,19 +51,18 @@ class InstanceCheck:
             )
         )
 
-    def is_former_primary(self, state: StoreState) -> bool:
-        """A new PostgreSQL has an earlier timeline too, but no row from before the failover."""
+    async def is_former_primary(self, database: Database, state: StoreState) -> bool:
+        """A new PostgreSQL has an earlier timeline too, but another system identifier."""
+        if state.timeline and state.instance not in self._system_ids:
+            instance, system_id = await database.run_unguarded(Mode.READ, _read_system_id)
+            self._system_ids[instance] = system_id
+            if instance != state.instance:
+                raise StoreUnavailableError("the store has restarted during its check")
         trusted = self._trusted_state
         return (
             trusted is not None
-            and state.timeline < trusted.timeline
-            and any(
-                counts.get_origin(keeper.store_instance) == counts.get_origin(trusted.instance)
-                and keeper.store_instance not in (state.instance, trusted.instance)
-                and keeper.server_id in trusted.keepers
-                and not keeper.is_stopped
-                for keeper in state.keepers.values()
-            )
+            and "" < state.timeline < trusted.timeline
+            and self._system_ids[state.instance] == self._system_ids[trusted.instance]
         )
 
     def count_other_records(self, keepers: Iterable[Keeper], state: StoreState) -> list[Segment]:
@@ -156,12 +156,14 @@ class InstanceCheck:
 
     def _is_checked(self, keeper: Keeper, state: StoreState) -> bool:
         """Return whether the store has, or expects, all records of the log of `keeper`."""
-        if keeper.directory_id in self._directories:
+        if (directory := self._directories.get(keeper.directory_id)) and directory.is_log_of(
+            keeper
+        ):
             # Only this row keeps the merge from that directory going.
             return keeper.store_instance != counts.RESTORED_INSTANCE or not state.list_losses()
         # A server that was down for as long as this one had the store has confirmed nothing since.
         last_row = self._trusted_state and self._trusted_state.keepers.get(keeper.server_id)
-        return keeper.directory_id == self._directory_id or bool(last_row and last_row.is_stopped)
+        return self._directory.is_log_of(keeper) or bool(last_row and last_row.is_stopped)
 
     async def _can_trust_restart(self, database: Database, state: StoreState) -> bool:
         if self.is_trusted(state):
@@ -219,6 +221,12 @@ def _mark_keeper(keeper: Keeper, state: StoreState) -> Keeper:
     is_restored = any(k.store_instance == counts.RESTORED_INSTANCE for k in state.keepers.values())
     instance = counts.RESTORED_INSTANCE if is_restored else counts.REPLACED_INSTANCE
     return keeper._replace(store_instance=instance)
+
+
+def _read_system_id(transaction: Transaction) -> tuple[str, int]:
+    """Return the instance of PostgreSQL, and the identifier that its standbys share."""
+    ((system_id,),) = transaction.query("SELECT system_identifier FROM pg_control_system()")
+    return counts.read_instance(transaction), system_id
 
 
 def _is_replicated_store(transaction: Transaction) -> bool:

@@ -87,7 +87,7 @@ class LogKeeper(AcknowledgementLog):
         self.is_complete = False
         self._scrub_database = scrub_database
         self._server = server
-        self._instance_check = InstanceCheck(self.directory.id, database.location)
+        self._instance_check = InstanceCheck(self.directory, database.location)
         self._check_count = 0
         self._absence_times: dict[str, float] = {}
         self._scrubbed_mark: str | None = None
@@ -116,14 +116,17 @@ class LogKeeper(AcknowledgementLog):
         keepers = [*self.checkpoint.keepers, *state.keepers.values()]
         return await asyncio.to_thread(self._instance_check.count_other_records, keepers, state)
 
-    def claim_directory(self, state: StoreState) -> str | None:
-        """The servers of one directory exchange their counts and tokens, so they need one store."""
-        if self._instance_check.is_former_primary(state):
+    async def find_conflict(self, state: StoreState) -> str | None:
+        if await self._instance_check.is_former_primary(self.database, state):
             self.database.abandon_host()
             return (
                 f"a failover has replaced this PostgreSQL, which has timeline {state.timeline}. "
                 "Stop it. If it is meant to be the store, stop every server and start them again"
             )
+        return await asyncio.to_thread(self._claim_directory, state)
+
+    def _claim_directory(self, state: StoreState) -> str | None:
+        """The servers of one directory exchange their counts and tokens, so they need one store."""
         # On a full or read-only disk, the server confirms no write anyway.
         with contextlib.suppress(OSError):
             self.directory.lock_instance(state.instance)
@@ -155,13 +158,20 @@ class LogKeeper(AcknowledgementLog):
         if self.get_write_error() is None:
             is_counted = state.is_asynchronous
             self._check_count = self._check_count + 1 if is_counted else state.command_record_count
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(self.directory.add_server, server.id)
         keeper = Keeper(
             *(server.id, self.directory.id, server.name, state.timeline * state.is_asynchronous),
             *(self._check_count, self._scrubbed_mark or ""),
             *(str(self.directory.path), state.instance),
         )
         for directory in self.list_restored_directories(state):
-            await asyncio.to_thread(_add_successor, directory, state, keeper)
+            try:
+                await asyncio.to_thread(_add_successor, directory, state, keeper)
+            except OSError as error:
+                _LOGGER.warning(
+                    "take a new backup, since %s is read-only: %s", directory.path, error
+                )
         state = await self._instance_check.check_instance(
             self.database, state, self.checkpoint.keepers
         )
@@ -201,7 +211,7 @@ class LogKeeper(AcknowledgementLog):
 
     def _is_obsolete(self, other: Keeper, state: StoreState, absence_seconds: float) -> bool:
         """Return whether this log knows all counts of `other`, whose log the store has checked."""
-        has_same_log = other.directory_id == self.directory.id
+        has_same_log = self.directory.is_log_of(other)
         if other.timeline not in ("", state.timeline):
             return has_same_log
         if has_same_log and (other.is_stopped or other.name == self._server.name):

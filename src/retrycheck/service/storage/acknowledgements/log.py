@@ -152,7 +152,7 @@ class AcknowledgementLog:
         is_lasting = time.monotonic() >= self._loss_time + _LOSS_DELAY_SECONDS
         return self.loss if is_lasting or not self._own_segment.is_required else None
 
-    def claim_directory(self, state: StoreState) -> str | None:
+    async def find_conflict(self, state: StoreState) -> str | None:
         """Return why this process must not use its directory with the store of `state`, if so."""
         raise NotImplementedError
 
@@ -206,7 +206,7 @@ class AcknowledgementLog:
         logged_counts = await asyncio.to_thread(self._read_directory)
         other_segments = await self.find_other_records()
         state = await self._read_state()
-        if conflict := await asyncio.to_thread(self.claim_directory, state):
+        if conflict := await self.find_conflict(state):
             self.recorder.summary = None
             self._set_loss(conflict)
             return
