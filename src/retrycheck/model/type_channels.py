@@ -198,6 +198,19 @@ def specialize_expression(handler: Operation, message: Message, value: Expressio
     return _remove_undefined(value, handler.input, defined)
 
 
+def remove_excluded_steps(steps: tuple[Step, ...]) -> tuple[Step, ...]:
+    """Decide each branch whose condition compares constants. All step indexes stay."""
+    return _specialize_block(steps, {})
+
+
+def switches_type(old: Step, new: Step) -> bool:
+    """Tell whether both steps publish to one topic, with different literals in `message`."""
+    if not (isinstance(old, Publish) and isinstance(new, Publish) and old.topic == new.topic):
+        return False
+    first, second = (step.values.get(MESSAGE_FIELD) for step in (old, new))
+    return type(first) is type(second) is Constant and first != second
+
+
 def narrow_key(key: tuple[str, ...], message: Message) -> tuple[str, ...]:
     """Return the fields of `key` that the one type of `message` has."""
     return tuple(name for name in key if name in message.fields)

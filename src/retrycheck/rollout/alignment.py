@@ -35,7 +35,7 @@ Alignment = list[tuple[int, int]]
 
 
 class MergeRules(NamedTuple):
-    """`is_same_route` tells whether two steps with different targets lead to the same work.
+    """`is_same_route` tells whether two steps with different targets or types lead to equal work.
 
     `list_ignored_values` returns the `values` of a step in which the releases may differ.
     `assigned_columns` holds the pairs of a table and a column that both releases assign.

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from functools import partial
+from itertools import product
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from retrycheck.model.expressions import (
 from retrycheck.model.linking.indexes import find_changed_facts
 from retrycheck.model.rewriting import map_blocks, map_operands
 from retrycheck.model.steps import Call, If, Insert, Publish, Step, Update, iter_steps, map_steps
+from retrycheck.model.type_channels import switches_type
 from retrycheck.rollout.alignment import MergeRules
 from retrycheck.rollout.extensions import needs_search
 from retrycheck.rollout.interfaces import Interfaces
@@ -156,6 +158,11 @@ def _lower_operation(
         if _loses_receiver(releases, old_step, old):
             return False
         leaves = releases.old_routes.collect_leaves(old_step, old)
+        if switches_type(old_step, step):
+            # Each release of a subscriber can get either type.
+            sends = product((releases.old_routes, releases.new_routes), (old_step, step))
+            if any(routes.collect_leaves(send, new) != leaves for routes, send in sends):
+                return False
         return is_same_work(leaves, releases.new_routes.collect_leaves(step, new))
 
     assigned = _collect_assigned_columns(old) & _collect_assigned_columns(new)

@@ -38,6 +38,7 @@ from retrycheck.model.steps import (
     iter_steps,
     map_steps,
 )
+from retrycheck.model.type_channels import switches_type
 from retrycheck.rollout.alignment import MergeRules, StepAligner, get_block, orient_branch
 from retrycheck.rollout.operations import (
     BASE_SUFFIX,
@@ -208,7 +209,8 @@ class _StepMerger:
     ) -> Steps:
         origin = self._origins[new.index] = Origin(old.index - _OLD_INDEX_OFFSET, new.index)
         self._origins[old.index] = origin
-        if (type(old), get_step_target(old)) != (type(new), get_step_target(new)):
+        is_rerouted = (type(old), get_step_target(old)) != (type(new), get_step_target(new))
+        if is_rerouted or (switches_type(old, new) and self._rules.is_same_route(old, new)):
             # The two lead to the same work, so the edit's stands for both.
             if not (isinstance(old, Call) and isinstance(new, Call)):
                 self._merged_indexes[old.index] = new.index
