@@ -49,9 +49,12 @@ PINNED_NAMES = {
         "shared_inbox_delivery_id_bug worker_inserts_late_bug one_sided_join_bug "
         "shared_ledger_key_bug replay_after_two_bug"
     ),
-    "merge_handlers_by_field": "toggle_on_two_topics_bug one_sided_join_bug job_before_row_bug",
+    "merge_handlers_by_field": (
+        "toggle_on_two_topics_bug one_sided_join_bug job_before_row_bug replay_after_two_bug"
+    ),
     "merge_requests": (
-        "operator_resend_bug cancel_during_booking_bug lookup_hides_loss_bug two_providers_bug"
+        "operator_resend_bug cancel_during_booking_bug lookup_hides_loss_bug two_providers_bug "
+        "reset_after_three_approvals_bug void_without_fact_bug"
     ),
     "add_finer_keys": "charge_then_ignored_insert_bug ignored_conflict_bug",
     "add_dead_letters": "retry_topic_same_inbox_bug",

@@ -43,10 +43,7 @@ def cover_written_forms(
 def _iter_forms(slice_: Slice, proof: LocalResult) -> Iterator[WrittenForm]:
     if slice_.goal.repeat_step is not None or slice_.goal.input_constraints:
         return
-    if typed_forms := list(iter_typed_forms(slice_, proof.consumed_facts)):
-        yield from typed_forms
-        if not typed_forms[0].is_serial:
-            return  # The check of each has included its other forms.
+    yield from iter_typed_forms(slice_, proof.consumed_facts)
     yield from iter_row_first_forms(slice_)
     yield from iter_last_delivery_forms(slice_)
     yield from iter_waiting_forms(slice_)

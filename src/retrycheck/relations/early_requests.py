@@ -7,6 +7,7 @@ from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.divergence import END_INDEX
 from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.reachability import collect_reached_steps
+from retrycheck.analysis.selectors import find_selector
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import BindingMember
 from retrycheck.model.steps import (
@@ -82,13 +83,15 @@ def _overtakes_send(relations: Relations, caller: str, callee: str) -> bool:
         profile.service.operations[caller].poll,
         profile.footprints[caller].accessed_tables,
     )
+    # With a selector, another request to `caller` can be that writer.
+    has_selector = find_selector(profile.service.operations[caller], profile.get_data_flow(caller))
     return any(
         not owner.footprints[receiver].written_tables.isdisjoint(
             owner.footprints[callee].accessed_tables
         )
         for table in ({poll.table} if poll else tables)
         for writer, _ in profile.table_writers.get(table, ())
-        if writer != caller
+        if writer != caller or has_selector
         for receiver in _iter_pending_receivers(relations, writer, table, owner)
         if receiver != callee
     )

@@ -38,20 +38,21 @@ _PROPERTIES = (
 def iter_typed_forms(slice_: Slice, consumed_facts: Sequence[Fact]) -> Iterator[WrittenForm]:
     """No form keeps the order between two types, so only its serial runs count if a proof does."""
     operations, goal = (slice_.operation, *slice_.peers), slice_.goal
-    if goal.property not in _PROPERTIES or get_message_type(slice_.operation):
+    if goal.property not in _PROPERTIES or any(map(get_message_type, operations)):
         return
     topics = {o.topic: o.input for o in operations if o.topic and list_message_types(o.input)}
     requests: dict[str, Message] = {}
-    if selector := find_selector(slice_.operation, get_data_flow(slice_.operation)):
-        message, topic = mark_selector(slice_.operation.input, *selector), slice_.operation.topic
-        topics, requests = (
-            (topics | {topic: message}, {}) if topic else (topics, {goal.operation: message})
-        )
+    for each in operations:
+        if each.topic not in topics and (selector := find_selector(each, get_data_flow(each))):
+            messages = topics if each.topic else requests
+            messages[each.topic or each.name] = mark_selector(each.input, *selector)
     if not (topics or requests):
         return
     # A slice has only what its callers see of a callee, so no call is split.
     handlers = {
-        each.name: split_operation(each, topics, requests if each is slice_.operation else {})
+        each.name: split_operation(
+            each, topics, {n: m for n, m in requests.items() if n == each.name}
+        )
         for each in operations
     }
     ordered = {
@@ -60,9 +61,9 @@ def iter_typed_forms(slice_: Slice, consumed_facts: Sequence[Fact]) -> Iterator[
     is_serial = any(each.topic in ordered and len(handlers[each.name]) > 1 for each in operations)
     members = [handler for group in handlers.values() for handler in group]
     callees = slice_.callees | {
-        each.name: slice_.callees[goal.operation]
-        for each in handlers[goal.operation]
-        if goal.operation in slice_.callees
+        each.name: slice_.callees[name]
+        for name in handlers.keys() & slice_.callees.keys()
+        for each in handlers[name]
     }
     source = replace(slice_, topics=slice_.topics | split_topics(topics), callees=callees)
     for handler in handlers[goal.operation]:
