@@ -16,7 +16,7 @@
 | A consumer of dead letters omitted the shipment | The baseline could choose the consumer | A form in which it needs an earlier attempt | `dead_letters_partial_consumer_bug` |
 | A printed order was refunded; a refund was lost | `abandoned` excused all work on its path | Two forms | `dead_letters_after_finished_work_bug`, `dead_letters_lost_refund_bug` |
 | An update under `derive` of `null` did nothing | Each argument is a part of the key | The lint `null-argument` | `derived_null_argument_bug` |
-| One name in two branches hid an amount, or crashed the run | Analyses follow a name to its one definition | Definitions share a name only if one use sees both | `binding_*` |
+| One name in two branches hid an amount, or crashed the run | Analyses follow a name to its one definition | Definitions share a name only if one use sees both. `exists` of two different sources becomes an `or` | `binding_*` |
 
 For `derive`, a flag and a filler would be exact. They need a `let` with two definitions, which hides the key from every
 lint, so that would have traded one wrong proof for others.

@@ -21,3 +21,10 @@ The last six need a change of each engine to be proven. They are doubts about a 
 
 The short form was first used for every product. A lint reads the factors of a key such as `10 * dock + bay`, and lost a
 proof, so small products stay exact.
+
+## A writer that switches its type of message
+
+The gate disproved the second step of the documented rollout of a new type: a retry on the new release sends the other type. It
+compared the work behind two sends only if their targets differed. Now it also does for two types of one topic, and follows only
+the branches of each type. The sends count as one if both releases of the subscribers do the same keyed work for both types.
+`tests/bugs/gate/writer_switches_type` has that edit, and three that stay disproven: another key, and a release that skips a type.

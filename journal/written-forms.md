@@ -84,3 +84,12 @@ handlers of that company, and planning did not end within 100 s.
 Now a `bool` can be a selector, and jobs may share steps if their own steps meet on a target that no shared step has. No handler of
 that company is split. The second pass drops its hazards on the targets of shared steps, one of which cost a correct model its proof. The price is a gap: a shared step on the target of an own step keeps a handler without `messages` from
 being split.
+
+The rewrites then still proved six faulty obligations. Each is now pinned in `tests/constructs`, or a case of its own:
+
+| Cause | Fix |
+|---|---|
+| A peer with a selector got one input, where the bug needs one of each type | The forms of a slice split its peers too |
+| The typed forms replaced the other forms of their slice, and one missed a late claim behind an index | They are added to them |
+| A caller was not taken to overtake its own send of another type | It is, if it has a selector |
+| A column stored a key from a mapping, so the mapping stayed, and looked like an inbox. That needs no construct | The resolved form replaces that value too (`stored_key_hides_late_work_bug`) |

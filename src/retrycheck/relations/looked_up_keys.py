@@ -12,6 +12,7 @@ from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.footprints import get_key
 from retrycheck.model.declarations import Operation, Service, Table
 from retrycheck.model.expressions import (
     Binary,
@@ -178,12 +179,22 @@ def _resolve_service(service: Service, keys: Mapping[str, Mapping[int, _Replacem
             tables[name] = replace(tables[name], key=(*key, *added))
 
     def resolve_operation(operation: Operation) -> Operation:
+        # A column that stores a looked-up key would keep its mapping, which looks like an inbox.
+        stored: dict[Expression, Expression] = {
+            old: _shorten_key(new)
+            for step in iter_steps(operation.steps)
+            for old, new in zip(
+                get_key(step), keys[operation.name].get(step.index, ()), strict=False
+            )
+        }
+
         def resolve_step(step: Step) -> Step:
+            if isinstance(step, Insert):
+                step = replace(step, values={n: stored.get(v, v) for n, v in step.values.items()})
             if not (parts := keys[operation.name].get(step.index)):
                 return step
             key = tuple(part for group in parts for part in group)
-            # The last part that is no literal is usually the most specific one.
-            short = tuple(min(reversed(g), key=lambda p: isinstance(p, Constant)) for g in parts)
+            short = tuple(map(_shorten_key, parts))
             if not isinstance(step, TableStatement):
                 return replace(step, prefix=short)
             return replace(step, key=key if len(key) == len(tables[step.table].key) else short)
@@ -205,6 +216,11 @@ def _resolve_service(service: Service, keys: Mapping[str, Mapping[int, _Replacem
         if keys[name]:
             operations[name] = replace(operation, steps=map_steps(operation.steps, remove_entry))
     return replace(service, tables=tables, operations=operations)
+
+
+def _shorten_key(key: _Key) -> Expression:
+    """The last part that is no literal is usually the most specific one."""
+    return min(reversed(key), key=lambda part: isinstance(part, Constant))
 
 
 def _remove_key_calls(original: Operation, resolved: Operation) -> Operation:
