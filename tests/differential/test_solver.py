@@ -11,7 +11,7 @@ from tests.semantics.test_layer_agreement import generate_copying_slice
 from tests.support.alias_slices import generate_alias_slice
 from tests.support.models import REPOSITORY_ROOT
 from tests.support.random_slices import list_random_slices, list_seed_batches
-from tests.support.solver_checks import DisagreementError, compare_slice, list_solver_mismatches
+from tests.support.solver_checks import compare_slice, list_solver_mismatches
 from tests.support.solver_faults import FAULTS, find_detecting_seed, seed_fault
 from tests.support.solver_slices import FAMILIES, generate_solver_slice
 
@@ -30,7 +30,6 @@ def test_random_models_agree(seeds):
         compare_random_model(seed)
 
 
-@pytest.mark.xfail(strict=True, raises=DisagreementError, reason="the layers differ on progress")
 def test_layers_agree_on_a_counter_under_a_fresh_key():
     compare_random_model(21_000_626)
 

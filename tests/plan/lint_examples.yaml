@@ -55,7 +55,6 @@ provider-reply: {model: bugs/races/deferred_write_weak_retest/second_subscriber_
 read-back-field: {model: bugs/races/shared_row_read_back/scratch_row_read_back_bug, obligation: app.checkout/race_freedom}
 read-skew: {model: bugs/races/stale_projection_variants/skew_beside_ignored_check_bug, obligation: bank.report/race_freedom}
 recorded-miss: {model: bugs/dependencies/repeat_decides_result/resend_gets_duplicate_bug, obligation: orders.place/recoverability}
-recreated-counter: {model: bugs/lost_work/recreated_counter/job_before_conflict_bug, obligation: ledger.post/recoverability}
 recurring-payment: {model: bugs/lost_work/coarse_key_like_claim/renewal_with_message_identifier_bug, obligation: app.renew/recoverability}
 rejected-job: {model: bugs/lost_work/rejected_job_message/job_message_bug, obligation: cloud.create/recoverability}
 remote-mark: {model: bugs/lost_work/erased_value_variants/remote_claim_bug, obligation: shop.ship/recoverability}
@@ -72,6 +71,7 @@ reversed-amount: {model: bugs/races/price_read_by_two_operations/price_of_extern
 second-copy: {model: bugs/races/copies_diverge/dual_write_to_two_callees_bug, obligation: portal.change/race_freedom}
 send-before-commit: {model: bugs/dependencies/callee_awaits_callers_row/callee_awaits_callers_row_bug, obligation: shop.place/recoverability}
 sent-setting: {model: bugs/races/copies_diverge/setting_to_keyed_provider_bug, obligation: crm.sync/race_freedom}
+separate-counters: {model: bugs/dependencies/separate_counters/two_topics_bug, obligation: view.on_a/ordering}
 separated-draw: {model: bugs/races/number_read_back_variants/position_by_count_bug, obligation: waitlist.join/race_freedom}
 shared-amount: {model: bugs/dependencies/second_poster/second_poster_bug, obligation: billing.post/idempotency}
 shared-argument: {model: bugs/races/shared_row_read_back/poller_reads_latest_bug, obligation: app.request/race_freedom}

@@ -10,6 +10,7 @@ initial cell or a call's result and something else. Any other two overlap.
 
 import functools
 import itertools
+import re
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import Literal, NamedTuple, assert_never, get_args
@@ -39,6 +40,7 @@ from retrycheck.model.steps import (
     Write,
     iter_steps,
 )
+from retrycheck.schema.values import Scalar
 
 KeyRelation = Literal["disjoint", "unrelated", "overlapping"]
 _Kind = Literal["source", "literal"]
@@ -106,7 +108,7 @@ class KeyAnalysis:
         """`table` is that of `row`. `visited` holds the columns and bindings followed so far."""
         match expression:
             case Constant(value):
-                yield Origin("literal", repr(value))
+                yield Origin("literal", format_key_literal(value))
             case Fresh(site):
                 yield Origin("fresh", f"{operation.name}#{site}")
             case InputField(name) if operation.poll is not None:
@@ -168,11 +170,24 @@ class KeyAnalysis:
         type_ = table.columns.get(column)
         literals = table.initial_values.get(column) or (type_.literals if type_ else ())
         if table.initial != "absent":
-            yield from (Origin("literal", repr(value)) for value in literals)
+            yield from (Origin("literal", format_key_literal(value)) for value in literals)
             if not literals:
                 yield Origin("source", f"cell {table_name}.{column}")
         for operation, value in self._assignments.get((table_name, column), ()):
             yield from self._iter_origins(operation, table_name, value, visited)
+
+
+def format_key_literal(value: Scalar) -> str:
+    """Return a text that two literals share if they are one key on the wire, as 1 and "1" are."""
+    return repr(value if value is None or isinstance(value, str) else str(value).lower())
+
+
+def iter_other_spellings(value: Scalar) -> Iterator[Scalar]:
+    """Yield the string of an integer, or the integer of a string, which is the same key."""
+    if type(value) is int:
+        yield str(value)
+    elif isinstance(value, str) and re.fullmatch(r"0|-?[1-9][0-9]{0,30}", value):
+        yield int(value)
 
 
 def can_hold_one_value(first: FieldType, second: FieldType) -> bool:

@@ -59,7 +59,7 @@ def _iter_goal_codes(slice_: Slice, proof: LocalResult) -> Iterator[AssumptionCo
         yield "bounded-lists"
     if any(type_.kind == "sequence" for type_ in operation.input.fields.values()):
         yield "increasing-sequence"
-    if any(type_.namespace for type_ in operation.input.fields.values()):
+    if slice_.namespaced_fields or any(t.namespace for t in operation.input.fields.values()):
         yield "distinct-namespaces"
     if goal.property in _COMPARES_TOTALS and slice_.peers:
         yield "idempotent-peers"

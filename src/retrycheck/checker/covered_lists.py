@@ -155,6 +155,7 @@ def _remove_peers(slice_: Slice, names: set[str]) -> Slice:
     return replace(
         keep_facts(slice_, set(iter_fact_paths(operations, slice_.topic_sources, facts))),
         peers=peers,
+        namespaced_fields=(),  # The domain of a list has them.
         tables={name: table for name, table in slice_.tables.items() if name in tables},
         externals={
             name: external for name, external in slice_.externals.items() if name in externals

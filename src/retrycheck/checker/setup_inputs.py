@@ -1,18 +1,17 @@
 """Estimates how many inputs a violation from the rows of later times needs."""
 
-import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import cache
 
 from msgspec.structs import replace
 
-from retrycheck.model.expressions import Binary, BindingMember, Constant, Expression, RowColumn
-from retrycheck.model.steps import Insert, Write, iter_steps
+from retrycheck.analysis.footprints import Column
+from retrycheck.checker.counter_distances import plan_increments
+from retrycheck.model.expressions import Constant
 from retrycheck.schema.traces import SampleValue, Scenario, Symbol, Trace
 from retrycheck.semantics.bounds.cell_plans import CellPlanner, Plan
 from retrycheck.semantics.bounds.cell_runs import Cell, CellValue, Marker
-from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.bounds.domain_types import create_type_domain
 from retrycheck.slices.slices import Slice
 
@@ -53,28 +52,9 @@ class _Estimator:
         if table not in self._slice.foreign_written_tables:
             for cell, value in _iter_cell_values(table, row):
                 plan |= self._find_plan(cell, value) or Plan()
-                plan |= self._plan_increments(cell, value)
+                if cell.column and isinstance(value, Constant) and type(value.value) is int:
+                    plan |= plan_increments(self._slice, Column(table, cell.column), value.value)
         return plan
-
-    def _plan_increments(self, cell: Cell, value: CellValue) -> Plan:
-        """Count the inputs that take a counter to `value`, if each adds only a literal."""
-        table, column = self._slice.tables[cell.table], cell.column or ""
-        if not (isinstance(value, Constant) and type(value.value) is int):
-            return Plan()
-        if table.initial != "absent" and column not in table.initial_values:
-            return Plan()
-        starts, increments = list(table.initial_values.get(column, ())), list[tuple[int, str]]()
-        for name, stored in _iter_stored_values(self._slice, cell):
-            match stored:
-                case Constant(literal):
-                    starts.append(literal)
-                case Binary("+" | "-", RowColumn() | BindingMember(), Constant(int(amount))):
-                    increments.append((abs(amount), name))
-                case _:
-                    return Plan()
-        distances = [abs(value.value - start) for start in starts if isinstance(start, int)]
-        amount, name = max(increments, default=(0, ""))
-        return Plan({name: math.ceil(min(distances) / amount)}) if amount and distances else Plan()
 
     def simplify_row(self, trace: Trace, index: int) -> Trace:
         """Replace the row with `index` by rows that need fewer inputs, while the trace violates."""
@@ -97,14 +77,6 @@ class _Estimator:
                     numbers = (start for start in starts if isinstance(start, int))
                     literals += tuple(n + offset for n in numbers for offset in (0, 1, -1, 2, -2))
                 yield from (row | {column: literal} for literal in literals)
-
-
-def _iter_stored_values(slice_: Slice, cell: Cell) -> Iterator[tuple[str, Expression]]:
-    for operation in (slice_.operation, *slice_.peers):
-        for step in iter_steps(operation.steps):
-            if isinstance(step, Write) and step.table == cell.table:
-                for row in (step.values if isinstance(step, Insert) else {}, get_updates(step)):
-                    yield from ((operation.name, v) for n, v in row.items() if n == cell.column)
 
 
 def _iter_cell_values(table: str, row: _Row) -> Iterator[tuple[Cell, CellValue]]:

@@ -54,7 +54,6 @@ from retrycheck.lints.questions.write_orders import (
     iter_unordered_writes,
 )
 from retrycheck.lints.recorded_misses import iter_recorded_misses
-from retrycheck.lints.recreated_counters import iter_recreated_counters
 from retrycheck.lints.recurring_payments import iter_recurring_payments
 from retrycheck.lints.rejected_jobs import iter_rejected_jobs
 from retrycheck.lints.remote_erasures import iter_erasures
@@ -76,6 +75,7 @@ from retrycheck.lints.resends import iter_resends
 from retrycheck.lints.returning_messages import iter_returning_messages
 from retrycheck.lints.reversed_amounts import iter_reversed_amounts
 from retrycheck.lints.row_reactions import RowReactions
+from retrycheck.lints.separate_counters import iter_separate_counters
 from retrycheck.lints.separated_allocations import iter_separated_allocations
 from retrycheck.lints.shared_arguments import iter_shared_arguments
 from retrycheck.lints.shared_flags import iter_shared_flags
@@ -240,7 +240,7 @@ ANALYSES: tuple[Analysis[Any], ...] = (
         Lint("repeated-credit", iter_repeated_credits),
         Lint("loop-send", iter_loop_sends),
         Lint("partial-identity", iter_partial_identities),
-        Lint("recreated-counter", iter_recreated_counters),
+        Lint("separate-counters", iter_separate_counters),
         Lint("forwarded-null", iter_forwarded_nulls),
         Lint("shared-lookup", iter_shared_lookups),
         Lint("external-read", iter_external_reads),

@@ -20,7 +20,7 @@ from retrycheck.schema.goals import Goal
 from retrycheck.schema.requirements import InputOrder, RequirementName, get_service_name
 from retrycheck.slices.facts import add_facts, remove_facts
 from retrycheck.slices.merged_sends import add_origin_field, get_message, replace_message
-from retrycheck.slices.slices import Callee, Slice
+from retrycheck.slices.slices import Callee, NamespacedField, Slice
 
 
 def create_requirement_goal(
@@ -105,7 +105,17 @@ def build_slice(profile: ServiceProfile, context: ServiceContext, goal: Goal) ->
         continuations=continuations,
         bounds=replace(context.model_bounds, **(operation.bounds | context.bounds_override)),
         facts=tuple(map(facts.__getitem__, sorted(facts))),
+        namespaced_fields=_list_namespaced_fields(context, operations),
     )
+
+
+def _list_namespaced_fields(
+    context: ServiceContext, operations: Iterable[Operation]
+) -> tuple[NamespacedField, ...]:
+    types = {operation.name: operation.input.fields for operation in operations}
+    fields = [f for f in context.namespaced_fields if f.name in types.get(f.operation, ())]
+    namespaces = {types[field.operation][field.name].namespace for field in fields}
+    return tuple(fields) if len(namespaces) > 1 else ()
 
 
 def _describe_callee(context: ServiceContext, name: str, members: Collection[Footprint]) -> Callee:

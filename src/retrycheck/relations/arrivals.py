@@ -15,6 +15,7 @@ from weakref import WeakValueDictionary
 
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import Channel
+from retrycheck.analysis.key_patterns import iter_other_spellings
 from retrycheck.analysis.terms import Guard, LocalValue, Term, can_all_hold
 from retrycheck.model.expressions import Constant, Fresh, InputField
 from retrycheck.relations.routes import Route, RouteFinder
@@ -155,6 +156,8 @@ class _Group:
             yield position, cast(Hashable, type(term))
             if type(term) is Constant and term != FIXED:
                 self._literals[position].add(term)
+                spellings = () if position == VALUE_POSITION else iter_other_spellings(term.value)
+                yield from ((position, Constant(value)) for value in spellings)
         for guard in route.guards:
             self._guards[guard.term].add(guard)
             yield guard

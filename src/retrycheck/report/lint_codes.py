@@ -523,14 +523,6 @@ LINT_TEXTS = {
         "Store the result, or the identity of the input, in the transaction of that write. Return "
         "what a read of it finds.",
     ),
-    "recreated-counter": LintText(
-        ("recoverability",),
-        "Each attempt inserts a counter under a new key, and can then fail. A new counter looks "
-        "like progress, so the search would miss an input that fails for ever.",
-        "Each retry inserts another job, and then conflicts with the ledger entry of the first "
-        "attempt.",
-        "Key that row by the input, or commit it with the last step that can fail.",
-    ),
     "recurring-payment": LintText(
         ("recoverability",),
         "A call with an amount reaches a `by_key` external under a key that lacks the identity of "
@@ -680,6 +672,14 @@ LINT_TEXTS = {
         "Declare the external `overwrite`, and compare a version before the call. If each call is "
         "an effect of its own, `accept` the finding.",
         "The messages of one entity run in order, or the subscriber has `early_inputs: excluded`.",
+    ),
+    "separate-counters": LintText(
+        (),
+        "A key or a version guard takes a `sequence` for one counter, and its senders count it in "
+        "several columns.",
+        "Two services number their changes of an order, and a view drops the one with the lower "
+        "number although it is the later.",
+        "Count it in one column. Or let each sender send a literal, and put that into the key.",
     ),
     "separated-draw": LintText(
         ("race_freedom",),

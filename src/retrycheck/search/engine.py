@@ -102,7 +102,7 @@ class SliceLowering:
         may_spaces = _SpaceCache(self._steps, may)
         self._spaces = {
             "may": may_spaces,
-            "must": may_spaces if may.tables == must.tables else _SpaceCache(self._steps, must),
+            "must": may_spaces if may.has_scenarios_of(must) else _SpaceCache(self._steps, must),
         }
 
     def lower_search(

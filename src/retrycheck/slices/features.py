@@ -38,6 +38,7 @@ _IGNORED_MEMBERS = frozenset(
         "External.unique_results",
         "Callee.shareable_values",
         "FieldType.namespace",
+        "Slice.namespaced_fields",
         "FieldType.message_types",
         "Composition.abstraction",
         "If.note",
@@ -108,6 +109,7 @@ COMPOSITION_FEATURES = parse_features(
     Composition.obstacle Composition.is_abstract Composition.input_bound
     Composition.has_free_failures Composition.further_root_lists
     Composition.infallible_operations Composition.fault_bound Composition.root_operations
+    Composition.unexposed_values UnexposedValue
     Insert.counts Update.counts Delete.counts Publish.counts Call.counts
     """
 )

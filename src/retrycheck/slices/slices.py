@@ -19,6 +19,7 @@ from retrycheck.schema.verdicts import UnknownCause
 UNNAMED_OUTBOXES = ("first", "second")
 # In a composed slice, the external that generates the values which a root can name later.
 GENERATOR = "fresh()"
+GENERATED_MEMBER = "value"
 # The external that decides an abstracted condition. The calls of both meet no fault.
 ORACLE = "condition()"
 INTERNAL_TARGETS = {GENERATOR: External("none"), ORACLE: External("by_key", ("true", "false"))}
@@ -59,6 +60,14 @@ class TopicSources(Value, frozen=True):
         return len(self.outboxes) > 1 and self.has_direct_publisher
 
 
+class NamespacedField(Value, frozen=True, order=True):
+    """With `is_kept`, no sender in the model gives the field a value of another namespace."""
+
+    operation: str
+    name: str
+    is_kept: bool
+
+
 class RootList(Value, frozen=True):
     """The inputs from outside, as in an `InputList`, and the faults that their executions have."""
 
@@ -69,6 +78,15 @@ class RootList(Value, frozen=True):
 
 # In the counters of a `once_per`, the work of the steps that compensate its calls.
 UNDONE_COUNTER = "undone calls"
+
+
+class UnexposedValue(Value, frozen=True):
+    """Until a step has been performed, or committed if it is a transaction, no root can know the
+    result of the call of `GENERATOR` with `binding`."""
+
+    operation: str
+    step_index: int
+    binding: str
 
 
 class Composition(Value, frozen=True):
@@ -107,6 +125,7 @@ class Composition(Value, frozen=True):
     infallible_operations: tuple[str, ...] = ()
     fault_bound: int = DEFAULT_FAULT_BOUND
     root_operations: tuple[str, ...] = ()
+    unexposed_values: tuple[UnexposedValue, ...] = ()
 
     def find_fault_limit(self, operations: Sequence[str]) -> int | None:
         """Return `None` if no list has the roots `operations`."""
@@ -127,6 +146,7 @@ class Slice(Value, frozen=True):
     `operation`, also through other operations. It does not act on `ignored_rejections`.
     `continuations` names the peers that finish the work of `operation`, sorted. With a
     `composition`, all operations are checked alike, and these are the ones whose inputs can arise.
+    `namespaced_fields` is empty unless the operations have several namespaces.
     """
 
     goal: Goal
@@ -144,6 +164,7 @@ class Slice(Value, frozen=True):
     continuations: tuple[str, ...] = ()
     ignored_rejections: tuple[str, ...] = ()
     composition: Composition | None = None
+    namespaced_fields: tuple[NamespacedField, ...] = ()
 
 
 def has_final_state(slice_: Slice) -> bool:

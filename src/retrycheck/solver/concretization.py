@@ -92,6 +92,9 @@ def is_admitted_in_must(scenario: FreeScenario) -> Term:
                 elif sort == "Text" and domain.has_strings:
                     cases.append(guard)
             conditions.append(terms.disjoin(*cases) if value else TRUE)
+    for table, groups in scenario.other_rows.groups.items():
+        if not domains[table].has_other_rows:
+            conditions += (terms.is_in_range(group.size, None, 0) for group in groups)
     return terms.conjoin(*conditions)
 
 

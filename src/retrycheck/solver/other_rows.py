@@ -6,7 +6,7 @@ reads. In a counterexample, they come from one group of equal rows for each read
 
 from abc import ABC, abstractmethod
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import cache, partial
 from typing import NamedTuple
 
@@ -78,13 +78,18 @@ class FreeOtherRows(OtherRows):
     """If `is_concrete` holds, the rows are those of `groups`, which a scenario can list.
 
     Otherwise each count and sum is arbitrary, but equal for equal reads. That covers all scenarios.
-    `is_concrete` needs `fix_size` for each key of `sizes`.
+    `is_concrete` needs `fix_size` for each key of `sizes`. Only `open_tables` have such rows.
     """
 
     def __init__(
-        self, slice_: Slice, terms: Formulas, declare_value: Callable[[ValueDomain], SymbolicValue]
+        self,
+        slice_: Slice,
+        terms: Formulas,
+        declare_value: Callable[[ValueDomain], SymbolicValue],
+        open_tables: Container[str],
     ) -> None:
         super().__init__(slice_, terms)
+        self._open_tables = open_tables
         self._declare_value = declare_value
         self.is_concrete = terms.create_variable("Bool")
         self.sizes: dict[Term, set[int]] = {}
@@ -101,6 +106,8 @@ class FreeOtherRows(OtherRows):
     def add_group(self, access: PrefixAccess) -> None:
         """Add rows under the prefix of `access`."""
         terms, name, prefix = self.terms, access.step.table, access.read.key
+        if name not in self._open_tables:
+            return
         table, number = self.slice.tables[name], len(self.groups[name])
         suffix = (AbstractValue("Text", f"{name} {number} {c}") for c in table.key[len(prefix) :])
         key = (*prefix, *(wrap_term("Text", terms.create_constant("Text", s)) for s in suffix))
@@ -139,6 +146,8 @@ class FreeOtherRows(OtherRows):
 
     def aggregate_rows(self, access: PrefixAccess) -> Aggregate:
         terms, step, zero = self.terms, access.step, self.terms.create_literal_term(0)
+        if step.table not in self._open_tables:
+            return Aggregate(zero, zero)
         size = total = self._apply_function(access, None)
         size = terms.select(
             terms.conjoin(access.read.has_key, terms.is_in_range(size, 0, None)), size, zero

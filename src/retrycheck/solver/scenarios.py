@@ -113,7 +113,8 @@ class FreeScenario(ScenarioTerms):
     def __init__(self, problem: Problem) -> None:
         super().__init__(problem, problem.create_formulas())
         domain, terms = problem.domain, self.terms
-        self.other_rows = FreeOtherRows(problem.slice, terms, self._declare_value)
+        open_tables = {name for name, table in domain.tables.items() if table.has_other_rows}
+        self.other_rows = FreeOtherRows(problem.slice, terms, self._declare_value, open_tables)
         self.rows: defaultdict[str, dict[Key, dict[str, SymbolicValue]]] = defaultdict(dict)
         self.messages = [
             {name: self._declare_value(values) for name, values in message.items()}

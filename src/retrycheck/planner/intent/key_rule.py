@@ -20,6 +20,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.key_patterns import format_key_literal
 from retrycheck.model.expressions import Binary, Constant, Expression, InputField, Unary
 from retrycheck.planner.intent.static_premises import collect_value_premises, decide_static_premises
 from retrycheck.planner.intent.steps import ExternalCall
@@ -125,7 +126,7 @@ def _describe_key(view: RunView, named: NamedCall, premises: set[Premise]) -> _K
     flow, channel = plan.profile.get_data_flow(name), plan.profile.footprints[name].input_channel
     identity = _locate_identity(view, named)
     values = [flow.resolve_operand(value) for value in named.values]
-    literals = tuple(repr(v.value) if isinstance(v, Constant) else None for v in values)
+    literals = tuple(format_key_literal(v.value) if type(v) is Constant else None for v in values)
 
     def collect_terms(expression: Expression) -> set[str]:
         resolved = flow.resolve_operand(expression)

@@ -1,14 +1,26 @@
-"""Lets a root name a `fresh()` value, by making that the result of a call."""
+"""Lets a root name a `fresh()` value, by making that the result of a call, once it is exposed."""
 
-from collections.abc import Container
+from collections.abc import Collection, Container, Iterator, Mapping
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import BindingMember, Expression, Fresh, iter_nodes
 from retrycheck.model.rewriting import expand_steps, substitute_operands
-from retrycheck.model.steps import Call, Step, get_expressions
-from retrycheck.slices.slices import GENERATOR
+from retrycheck.model.steps import (
+    Call,
+    Lookup,
+    Publish,
+    Return,
+    Step,
+    Transaction,
+    Write,
+    get_expressions,
+    iter_steps,
+)
+from retrycheck.planner.intent.views import RunView
+from retrycheck.slices.slices import GENERATED_MEMBER, GENERATOR, INTERNAL_TARGETS, UnexposedValue
 
 
 def call_generator(operation: Operation, sites: Container[tuple[str, int]]) -> Operation:
@@ -16,7 +28,7 @@ def call_generator(operation: Operation, sites: Container[tuple[str, int]]) -> O
 
     def expand_step(step: Step) -> tuple[Step, ...]:
         results: dict[Expression, BindingMember] = {
-            node: BindingMember(f"{GENERATOR} {node.site}", "value")
+            node: BindingMember(_name_binding(node.site), GENERATED_MEMBER)
             for node in iter_nodes(get_expressions(step))
             if isinstance(node, Fresh) and (operation.name, node.site) in sites
         }
@@ -24,3 +36,53 @@ def call_generator(operation: Operation, sites: Container[tuple[str, int]]) -> O
         return (*calls, substitute_operands(step, dict(results))) if results else (step,)
 
     return replace(operation, steps=expand_steps(operation.steps, expand_step))
+
+
+def iter_unexposed_values(
+    view: RunView, operations: Mapping[str, Operation], sites: Collection[tuple[str, int]]
+) -> Iterator[UnexposedValue]:
+    """`operations` are cut and call the generator. A step that the cut omits can expose a value."""
+    for name, site in sorted(sites):
+        indexes = set(_iter_unexposed_steps(view.get_profile(name).get_data_flow(name), site))
+        for position, step in enumerate(iter_steps(operations[name].steps)):
+            is_internal = isinstance(step, Call) and step.target in INTERNAL_TARGETS
+            if step.index in indexes and not is_internal:
+                indexes.remove(step.index)
+                yield UnexposedValue(name, position, _name_binding(site))
+
+
+def _name_binding(site: int) -> str:
+    return f"{GENERATOR} {site}"
+
+
+def _iter_unexposed_steps(flow: DataFlow, site: int) -> Iterator[int]:
+    """Yield the index of each effect before which no path stores, sends or returns the value.
+
+    A call with `retry` can be sent a second time, when it has already exposed the value.
+    """
+    exposures = [
+        step
+        for step in flow.steps
+        if isinstance(step, Write | Publish | Call | Lookup | Return)
+        if Fresh(site) in flow.iter_nodes(get_expressions(step))
+    ]
+    transactions = [step for step in flow.steps if isinstance(step, Transaction)]
+    nested = {each.index for step in transactions for each in iter_steps(step.steps)}
+    for step in flow.steps:
+        if isinstance(step, Transaction):
+            members = list(iter_steps(step.steps))
+            # A later send can have read the value from an uncommitted row.
+            first = min((each.index for each in members if each in exposures), default=None)
+            sent = (e for e in members if first is not None and e.index >= first)
+            is_effect = not any(map(_is_direct_send, sent))
+        elif _is_direct_send(step):
+            is_effect = not getattr(step, "retry", False)
+        else:
+            is_effect = isinstance(step, Write | Publish) and step.index not in nested
+        earlier = (each for each in exposures if each.index < step.index)
+        if is_effect and not any(flow.can_both_run(each, step) for each in earlier):
+            yield step.index
+
+
+def _is_direct_send(step: Step) -> bool:
+    return isinstance(step, Call | Lookup) or (isinstance(step, Publish) and step.outbox is None)

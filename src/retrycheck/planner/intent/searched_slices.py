@@ -6,14 +6,13 @@ from retrycheck.model.intent import DEFAULT_FAULT_BOUND
 from retrycheck.planner.intent.composition import build_composed_slice, lower_operation
 from retrycheck.planner.intent.cuts import Counts, Cut
 from retrycheck.planner.intent.endless_waits import find_endless_wait
-from retrycheck.planner.intent.key_types import find_mixed_key
 from retrycheck.planner.intent.needed_bounds import (
     MAX_RAISED_INPUT_BOUND,
     count_needed_roots,
     find_stored_limits,
 )
 from retrycheck.planner.intent.resettable_guards import has_long_reset
-from retrycheck.planner.intent.returned_identifiers import call_generator
+from retrycheck.planner.intent.returned_identifiers import call_generator, iter_unexposed_values
 from retrycheck.planner.intent.root_lists import (
     MAX_ROOT_LIST_COUNT,
     MAX_SETUP_ROOT_COUNT,
@@ -75,14 +74,14 @@ def build_searched_slice(
         obstacle = _describe_needed_roots(needed_count)
     elif isinstance(wait, str):
         obstacle = "unsupported_feature", f"cannot prove it: {wait}."
-    elif clause := find_mixed_key(draft):
-        obstacle = "unconfirmed", clause
     has_later_rows = (
         limits.is_too_far
         or limits.input_count > bounds.input_count
         or limits.fault_count > bounds.single_fault_count
     )
     slice_ = build_composed_slice(view, goal, operations, counts, roots.lists)
+    unexposed_values = tuple(iter_unexposed_values(view, cut.operations, fresh_sites))
+    slice_ = edit_composition(slice_, unexposed_values=unexposed_values)
     slice_ = edit_composition(
         slice_, input_bound=bounds.input_count, infallible_operations=tuple(sorted(cut.infallible))
     )

@@ -137,6 +137,7 @@ class Point(Record):
     | `is_inert`, `is_relaxed_inert` | a write whose row nothing sees, or that only waits for it |
     | `is_plain_lease` | a lock that can always expire, and so excludes nothing |
     | `unmonitored_registers` | `live_registers`, without those that only race freedom reads |
+    | `unexposed_registers` | a list of the generated values that no root can know yet |
     | `reads_permanent_rows` | a plain read, outside a transaction, of a table that only grows |
     | `is_mover` | a lock that is observed only by waiting for it (docs/reductions.md) |
     """
@@ -145,6 +146,7 @@ class Point(Record):
     step: int
     live_registers: int
     unmonitored_registers: int
+    unexposed_registers: int
     next_point: int
     other_point: int
     expression: int

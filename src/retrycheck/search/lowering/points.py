@@ -49,7 +49,7 @@ class PointLowering:
         unmonitored_registers = program.live_registers
         if context.checks.races:
             unmonitored_registers = compute_live_registers(
-                program.points, program.registers, program.handlers
+                program.points, program.registers, program.handlers, program.unexposed_registers
             )
         for index, point in enumerate(program.points):
             common = {
@@ -57,6 +57,9 @@ class PointLowering:
                 "live_registers": context.lists.add_list(sorted(program.live_registers[index])),
                 "unmonitored_registers": context.lists.add_list(
                     sorted(unmonitored_registers[index])
+                ),
+                "unexposed_registers": context.lists.add_list(
+                    program.unexposed_registers.get(index, ())
                 ),
                 "next_point": self._get_point(getattr(point, "next_point", None)),
                 "is_silent": is_silent(point),

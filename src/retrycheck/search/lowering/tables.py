@@ -43,6 +43,7 @@ def lower_tables(context: LoweringContext) -> Table[TableType]:
             is_expiring=name in checks.expiring_tables,
             has_any_initial_row=table.initial == "any",
             can_lack_initial_row=table.initial != "present",
+            is_recreated=name in checks.recreated_tables,
             is_aggregated=name in context.other_rows,
             shares_groups=other_rows.is_partition,
             shortest_prefix_length=min((len(read.prefix) for read in other_rows.reads), default=0),

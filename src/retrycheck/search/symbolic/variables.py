@@ -174,7 +174,8 @@ class VariableLayout:
         self.group_starts[name] = []
         for _ in other_rows.reads:
             self.group_starts[name].append(len(self.values))
-            self._add_column(f"the count of rows of {name}", _COUNTS, 0)
+            counts = _COUNTS if table.has_other_rows else ValueDomain((0,))
+            self._add_column(f"the count of rows of {name}", counts, 0)
             self._add_column(f"the sum over rows of {name}", _INTEGERS, 0)
             for member, domain in other_rows.members.items():
                 self._add_column(f"{name}.{member}", domain, 0)

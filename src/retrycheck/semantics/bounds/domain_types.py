@@ -41,10 +41,14 @@ class ValueDomain(Value, frozen=True):
 
 
 class TableDomain(Value, frozen=True):
-    """Each key of the table independently has one of `presences`, and values from `columns`."""
+    """Each key of the table independently has one of `presences`, and values from `columns`.
+
+    With `has_other_rows`, a prefix also has any number of rows that no input names, of any values.
+    """
 
     presences: tuple[bool, ...]
     columns: dict[str, ValueDomain]
+    has_other_rows: bool = True
 
 
 def create_type_domain(type_: FieldType, is_null_tested: bool = False) -> ValueDomain:

@@ -11,13 +11,14 @@ from msgspec.structs import replace
 from retrycheck.analysis.footprints import Column
 from retrycheck.analysis.nullability import collect_null_tested_columns
 from retrycheck.model.declarations import Table
-from retrycheck.model.steps import Insert, iter_steps
+from retrycheck.model.steps import Insert, PrefixRead, iter_steps
 from retrycheck.schema.traces import Semantics
 from retrycheck.schema.values import Scalar
 from retrycheck.semantics.bounds.counter_starts import ColumnUse, collect_column_uses
 from retrycheck.semantics.bounds.domain_types import TableDomain, ValueDomain, create_type_domain
 from retrycheck.semantics.bounds.guard_resets import list_enabling_tables
 from retrycheck.semantics.bounds.memo import memoize_analysis
+from retrycheck.semantics.bounds.prefix_tests import needs_several_rows
 from retrycheck.slices.slices import Slice
 
 _PRESENCES = {"absent": (False,), "present": (True,), "any": (False, True)}
@@ -45,7 +46,9 @@ class _DomainBuilder:
         self._null_tested_columns = collect_null_tested_columns(operations)
         self._uses = collect_column_uses(slice_)
         self._enabling_tables = list_enabling_tables(slice_) if self._is_may else []
-        steps = (step for operation in operations for step in iter_steps(operation.steps))
+        self._slice, self._semantics = slice_, semantics
+        steps = [step for operation in operations for step in iter_steps(operation.steps)]
+        self._prefix_tables = {step.table for step in steps if isinstance(step, PrefixRead)}
         self._inserted_tables = {step.table for step in steps if isinstance(step, Insert)}
 
     def create_domain(self, name: str, table: Table) -> TableDomain:
@@ -65,7 +68,19 @@ class _DomainBuilder:
                     literals, domain, uses[column], has_stored_values
                 )
         is_open = is_later_row or name in self._enabling_tables
-        return TableDomain(_PRESENCES["any"] if is_open else presences, columns)
+        presences = _PRESENCES["any"] if is_open else presences
+        return TableDomain(presences, columns, self._has_other_rows(name, table))
+
+    def _has_other_rows(self, name: str, table: Table) -> bool:
+        """Where `initial` excludes them, they are later rows: their number is like a counter."""
+        is_restricted = table.initial == "absent" or bool(table.initial_values)
+        if name not in self._prefix_tables or not is_restricted:
+            return True
+        if self._is_may or self._property == "race_freedom":
+            return True
+        return self._semantics == "may" and (
+            table.initial != "absent" or needs_several_rows(self._slice, name)
+        )
 
     def _has_row_conditions(self, table: Table) -> bool:
         has_conditions = table.invariant or table.transitions or table.final_state

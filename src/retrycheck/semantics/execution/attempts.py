@@ -47,6 +47,10 @@ _UNCAUGHT_CAUSES = ("null_arithmetic", "lock_wait")
 def run_attempt(transition: Transition, monitor: Monitor) -> None:
     """Perform the action at the point of the selected attempt."""
     point, kind = transition.program.points[transition.attempt.point], transition.action.kind
+    if registers := transition.program.unexposed_registers.get(transition.attempt.point):
+        values = {transition.attempt.registers[register] for register in registers} - {None}
+        if values & calls.collect_started_fields(transition):
+            raise StepDisabledError
     try:
         if kind == actions.ERROR:
             raise AttemptFailedError(FailureNote("error"))

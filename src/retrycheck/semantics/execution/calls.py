@@ -238,7 +238,7 @@ def _choose_result(transition: Transition, point: Send, is_distinct: bool) -> Ca
     values = tuple((name, convert_sample(members[name])) for name in sorted(members))
     if is_distinct:
         used = {value for _, value in values}
-        is_guessed = point.step.target == GENERATOR and used & _collect_started_fields(transition)
+        is_guessed = point.step.target == GENERATOR and used & collect_started_fields(transition)
         if transition.context.slice.composition is not None and point.step.target != GENERATOR:
             _claim_member_values(transition, point.step.target, values)
         elif is_guessed or used & transition.state.returned_values:
@@ -255,7 +255,7 @@ def _claim_member_values(transition: Transition, target: str, values: NamedData)
     transition.update_state(returned_members=transition.state.returned_members | claimed)
 
 
-def _collect_started_fields(transition: Transition) -> set[Datum]:
+def collect_started_fields(transition: Transition) -> set[Datum]:
     """A root can name a generated value, in a string field, only if it starts later."""
     context, deliveries = transition.context, transition.state.deliveries
     return {

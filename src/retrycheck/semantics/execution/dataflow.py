@@ -62,15 +62,18 @@ def _list_defined_registers(point: Point) -> set[int | None]:
 
 
 def compute_live_registers(
-    points: tuple[Point, ...], registers: dict[Variable, int], handlers: dict[int, Handler]
+    points: tuple[Point, ...],
+    registers: dict[Variable, int],
+    handlers: dict[int, Handler],
+    unexposed_registers: dict[int, tuple[int, ...]],
 ) -> tuple[frozenset[int], ...]:
     live = [
         frozenset(
             registers[node]
             for node in iter_nodes(list_point_expressions(point))
             if isinstance(node, Binding | BindingMember | Exists)
-        )
-        for point in points
+        ).union(unexposed_registers.get(index, ()))
+        for index, point in enumerate(points)
     ]
     edges = [(list_successor_points(point), _list_defined_registers(point)) for point in points]
     for index, handler in handlers.items():

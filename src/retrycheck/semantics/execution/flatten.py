@@ -51,7 +51,7 @@ from retrycheck.semantics.execution.providers import (
 from retrycheck.semantics.properties.checks import Checks, build_checks, list_static_parts
 from retrycheck.semantics.properties.labels import TIMEOUT_OUTCOME
 from retrycheck.semantics.properties.provider_keys import find_source_cell, resolve_aliases
-from retrycheck.slices.slices import Slice
+from retrycheck.slices.slices import GENERATED_MEMBER, Slice
 
 OUTCOME_MEMBER = "outcome"
 
@@ -154,9 +154,10 @@ class _Builder:
         entry_point = self._add_block(self._operation.steps, end, _Enclosure())
         points = tuple(self._points)
         retained = {self._registers[variable] for variable in self._retained}
+        unexposed = self._map_unexposed_registers()
         live_registers = tuple(
             live | retained
-            for live in compute_live_registers(points, self._registers, self._handlers)
+            for live in compute_live_registers(points, self._registers, self._handlers, unexposed)
         )
         name, steps = self._operation.name, tuple(iter_steps(self._operation.steps))
         return Program(
@@ -171,7 +172,19 @@ class _Builder:
             self._handlers,
             find_abandoning_points(points),
             frozenset(self._pause_points),
+            unexposed,
         )
+
+    def _map_unexposed_registers(self) -> dict[int, tuple[int, ...]]:
+        composition, registers = self._slice.composition, dict[int, tuple[int, ...]]()
+        for value in composition.unexposed_values if composition else ():
+            if value.operation == self._operation.name:
+                register = self._registers[BindingMember(value.binding, GENERATED_MEMBER)]
+                for index, point in enumerate(self._points):
+                    is_effect = isinstance(point, Statement | Emit | Send | Commit)
+                    if is_effect and point.step.index == value.step_index:
+                        registers[index] = (*registers.get(index, ()), register)
+        return registers
 
     def _add_point(self, point: Point) -> int:
         self._points.append(point)

@@ -56,19 +56,18 @@ class Interpreter(Machine):
         super().__init__(self.baseline.context, resolve_environment(slice_, semantics))
 
     def create_monitor(self) -> monitors.Monitor:
-        context, masks = self.context, self._masks
+        context, masks, is_may = self.context, self._masks, self.environment.has_alternatives
         self.runtime = build_runtime_table(
             self._facts, context.inputs, context.slice.bounds.concurrency
         )
         if context.checks.monitor == "idempotency":
             return IdempotencyMonitor(context, masks, self.baseline)
         if context.checks.monitor == "recoverability":
-            return RecoverabilityMonitor(context, masks, self.baseline, self.runtime)
+            return RecoverabilityMonitor(context, masks, self.baseline, self.runtime, is_may)
         if context.slice.composition is not None:
-            has_alternatives = self.environment.has_alternatives
-            return CounterMonitor(context, masks, self.runtime, has_alternatives)
+            return CounterMonitor(context, masks, self.runtime, is_may)
         if context.checks.monitor == "invariants":
-            return InvariantMonitor(context, masks, self.runtime)
+            return InvariantMonitor(context, masks, self.runtime, is_may)
         return _MONITORS_WITHOUT_BASELINE[context.checks.monitor](context, masks)
 
     def get_initial_state(self) -> State:

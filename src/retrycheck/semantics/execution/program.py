@@ -282,7 +282,8 @@ class Program(Value, frozen=True):
     that can raise an error which no crash subsumes. `replaceable_tables` holds the tables in which
     it can replace a row for which a statement of the slice waits. `handlers` has the points whose
     errors are caught. From `abandoning_points`, each path without a fault is abandoned before
-    another write. `pause_points` precede a compensation or its transaction.
+    another write. `pause_points` precede a compensation or its transaction. `unexposed_registers`
+    has, for some points, the generated values that no root can know before the point has run.
     """
 
     operation: str
@@ -296,6 +297,7 @@ class Program(Value, frozen=True):
     handlers: dict[int, Handler]
     abandoning_points: frozenset[int]
     pause_points: frozenset[int]
+    unexposed_registers: dict[int, tuple[int, ...]]
 
 
 def is_silent(point: Point) -> bool:

@@ -22,6 +22,10 @@ from retrycheck.schema.traces import Scenario
 from retrycheck.schema.values import Value
 from retrycheck.semantics.bounds.counter_starts import collect_counter_literals
 from retrycheck.semantics.bounds.counters import Column
+from retrycheck.semantics.bounds.recreated_rows import (
+    collect_recreated_tables,
+    has_unreachable_rows,
+)
 from retrycheck.semantics.continuations.relations import Consumer, find_consumers
 from retrycheck.semantics.execution.ambiguous_reads import AmbiguousReads, find_ambiguous_reads
 from retrycheck.semantics.execution.providers import get_provider, list_working_steps
@@ -68,6 +72,7 @@ class Checks(Value, frozen=True):
     | `key_relations` | the pairs of calls whose keys can collide |
     | `collision_targets` | their externals, whose applications have an owner |
     | `counter_limits` | the counters whose movement is progress |
+    | `recreated_tables` | those in which may takes the creation of a counter for no progress |
 
     For serialization, only the rows of `written_tables` can be shared, and `has_keyless_peers`
     tells whether the peers outside `Goal.joined` take part. For race freedom, `races` has the
@@ -96,6 +101,7 @@ class Checks(Value, frozen=True):
     key_relations: dict[CallPair, KeyRelation] = {}
     collision_targets: frozenset[str] = frozenset()
     counter_limits: dict[Column, tuple[int, ...]] = {}
+    recreated_tables: frozenset[str] = frozenset()
     written_tables: frozenset[str] = frozenset()
     has_keyless_peers: bool = False
     races: dict[str, RaceAnalysis] = {}
@@ -161,6 +167,7 @@ def build_checks(slice_: Slice) -> Checks:
     if slice_.composition is not None:
         has_recovery = bool(slice_.tables[slice_.composition.table].final_state)
     counters = collect_counter_literals(slice_) if has_recovery else {}
+    counters = {c: counters[c] for c in counters if not has_unreachable_rows(slice_, c.table)}
     delivers_messages = has_recovery or monitor == "idempotency" or bool(slice_.composition)
     consumers = find_consumers(slice_, monitor, delivers_messages)
     covered = {name for name, consumer in consumers.items() if consumer.is_covered}
@@ -174,6 +181,7 @@ def build_checks(slice_: Slice) -> Checks:
         monitored_operations,
         tracked_topics,
         counter_limits={column: tuple(sorted(counters[column])) for column in sorted(counters)},
+        recreated_tables=collect_recreated_tables(slice_) if counters else frozenset(),
         has_recovery=has_recovery,
         consumers=consumers,
         compensations={each.name: find_compensations(slice_, each) for each in operations},

@@ -21,7 +21,9 @@ from retrycheck.semantics.execution.state import FAILURE_LIMIT, State
 from retrycheck.semantics.execution.values import Datum
 
 
-def is_finished(context: ScenarioContext, runtime: Sequence[InputRuntime], state: State) -> bool:
+def is_finished(
+    context: ScenarioContext, runtime: Sequence[InputRuntime], state: State, is_may: bool
+) -> bool:
     """Return whether faults have stopped, and each input is settled or never completes."""
     if not state.have_faults_stopped or any(state.slots):
         return False
@@ -32,7 +34,7 @@ def is_finished(context: ScenarioContext, runtime: Sequence[InputRuntime], state
         state.deliveries[index].failure_count == FAILURE_LIMIT or _is_waiting(runtime[index], state)
         for index in unsettled
     )
-    return is_stuck and not (unsettled and _has_progress(context, state))
+    return is_stuck and not (unsettled and _has_progress(context, state, is_may))
 
 
 def _is_waiting(runtime: InputRuntime, state: State) -> bool:
@@ -42,8 +44,11 @@ def _is_waiting(runtime: InputRuntime, state: State) -> bool:
     )
 
 
-def _has_progress(context: ScenarioContext, state: State) -> bool:
-    """Return whether a counter has moved toward its limit since `State.counter_rows`."""
+def _has_progress(context: ScenarioContext, state: State, is_may: bool) -> bool:
+    """Return whether a counter has moved toward its limit since `State.counter_rows`.
+
+    Retries can create counters under new keys for ever, so in may that is no progress.
+    """
     old_rows = dict(state.counter_rows)
     for column, limits in context.checks.counter_limits.items():
         position = list(context.slice.tables[column.table].columns).index(column.name)
@@ -52,6 +57,8 @@ def _has_progress(context: ScenarioContext, state: State) -> bool:
                 is_expired = row_id.table in state.expired_tables
                 old = old_rows.get(row_id, None if is_expired else context.get_initial_row(row_id))
                 new = context.get_committed_row(state, row_id)
+                if old is None and is_may and column.table in context.checks.recreated_tables:
+                    continue
                 if new and _is_progress(old[position] if old else None, new[position], limits):
                     return True
     return False

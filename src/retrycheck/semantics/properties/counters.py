@@ -29,7 +29,7 @@ class CounterMonitor(Monitor):
     def check_state(self, state: State) -> MonitorViolation | None:
         context, composition = self.context, self.context.slice.composition
         assert composition is not None
-        if not is_finished(context, self._runtime, state):
+        if not is_finished(context, self._runtime, state, self._is_may):
             return None
         table = composition.table
         rows = sorted((row_id for row_id, _ in state.rows if row_id.table == table), key=repr)

@@ -23,10 +23,15 @@ class InvariantMonitor(Monitor):
     """Bookkeeping steps are monitored like all others."""
 
     def __init__(
-        self, context: ScenarioContext, masks: FindingMasks, runtime: Sequence[InputRuntime]
+        self,
+        context: ScenarioContext,
+        masks: FindingMasks,
+        runtime: Sequence[InputRuntime],
+        is_may: bool,
     ) -> None:
         super().__init__(context, masks)
         self._runtime = runtime
+        self._is_may = is_may
 
     def record_statement(
         self, transition: Transition, point: Statement, note: StatementNote
@@ -68,7 +73,9 @@ class InvariantMonitor(Monitor):
                 transition.update_history(owed_rows=transition.state.history.owed_rows | {row_id})
 
     def check_state(self, state: State) -> MonitorViolation | None:
-        if not state.history.owed_rows or not is_finished(self.context, self._runtime, state):
+        if not state.history.owed_rows or not is_finished(
+            self.context, self._runtime, state, self._is_may
+        ):
             return None
         for row_id in sorted(state.history.owed_rows, key=repr):
             row = self.context.get_committed_row(state, row_id)

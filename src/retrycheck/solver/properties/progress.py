@@ -9,9 +9,9 @@ from retrycheck.symbolic.values import Formulas, Key, Part, find_part
 
 def has_progress(executions: Executions) -> Term:
     """Compare the final rows with those at the last `return` or, without one, the end of faults."""
-    terms, cases = executions.terms, []
+    terms, problem, cases = executions.terms, executions.problem, []
     runs = [activity.run for activities in executions.recovering for activity in activities]
-    for (table, column), limits in executions.problem.checks.counter_limits.items():
+    for (table, column), limits in problem.checks.counter_limits.items():
         moments = (_find_last_reset(executions), wrap_event(executions.final))
         writes = (
             w
@@ -21,7 +21,10 @@ def has_progress(executions: Executions) -> Term:
         )
         for key in dict.fromkeys(write.key for write in writes):
             old, new = (_read_counter(executions, table, key, column, moment) for moment in moments)
-            cases.append(_is_progress(terms, old, new, limits))
+            progress = _is_progress(terms, old, new, limits)
+            if problem.environment.has_alternatives and table in problem.checks.recreated_tables:
+                progress = terms.conjoin(progress, _has_row(executions, table, key, moments[0]))
+            cases.append(progress)
     return terms.disjoin(*cases)
 
 
@@ -38,13 +41,19 @@ def _find_last_reset(executions: Executions) -> Moment:
     )
 
 
+def _has_row(executions: Executions, table: str, key: Key, moment: Moment) -> Term:
+    terms, existence = (
+        executions.terms,
+        executions.database.read_cell(table, key, EXISTENCE, moment),
+    )
+    return terms.conjoin(-terms.has_null(key), terms.is_true(existence))
+
+
 def _read_counter(
     executions: Executions, table: str, key: Key, column: str, moment: Moment
 ) -> Part:
     terms, read_cell = executions.terms, executions.database.read_cell
-    exists = terms.conjoin(
-        -terms.has_null(key), terms.is_true(read_cell(table, key, EXISTENCE, moment))
-    )
+    exists = _has_row(executions, table, key, moment)
     part = find_part(read_cell(table, key, column, moment), "Int")
     part = part or Part("Int", FALSE, terms.create_literal_term(0))
     return part._replace(guard=terms.conjoin(exists, part.guard))

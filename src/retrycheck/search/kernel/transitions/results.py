@@ -80,6 +80,17 @@ def _is_guessed(machine: Machine, value: int) -> bool:
 
 
 @compiled
+def has_guessed_register(machine: Machine, point: Point) -> bool:
+    """Return whether a root has started with a value that the actor has not exposed yet."""
+    registers = get_list(machine.model, point.unexposed_registers)
+    for index in range(len(registers)):
+        value = machine.actor.registers[registers[index]]
+        if value != NULL and _is_guessed(machine, value):
+            return True
+    return False
+
+
+@compiled
 def _bind_scenario_members(machine: Machine, call: Call, owner: int, is_distinct: bool) -> int:
     """Return the members that the scenario has for the input `owner`."""
     store, fields, members = machine.terms, get_list(machine.model, call.result_fields), NULL

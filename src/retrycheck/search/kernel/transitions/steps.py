@@ -123,6 +123,7 @@ from retrycheck.search.kernel.transitions.monitors import (
 )
 from retrycheck.search.kernel.transitions.prefix_reads import run_prefix_read
 from retrycheck.search.kernel.transitions.replies import receive_reply
+from retrycheck.search.kernel.transitions.results import has_guessed_register
 from retrycheck.search.kernel.transitions.serialization import end_transaction
 from retrycheck.search.kernel.transitions.statements import run_statement
 from retrycheck.search.kernel.transitions.transition import (
@@ -356,6 +357,8 @@ def _run_step(machine: Machine) -> None:
     if kind == ActionKind.DISCONNECT:
         _record_step(machine, 0)
         lose_connection(machine)
+    elif point.unexposed_registers != 0 and has_guessed_register(machine, point):
+        set_status(machine, Status.DISABLED)
     elif kind == ActionKind.ERROR or is_lost:
         has_choice = kind == ActionKind.STEP and not _lacks_snapshot(machine, point)
         _record_step(machine, point.expired_count if has_choice else 0)

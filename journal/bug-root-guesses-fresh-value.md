@@ -1,0 +1,18 @@
+# A root named a generated id before anything had exposed it
+
+- **Found by** an independent test of the core, by a model.
+- **Symptom.** A flow was disproven by a request that cancels an order between the `fresh()` of its id and its insert.
+- **Cause.** A root could name a generated value as soon as that was generated.
+- **Fix.** The planner lists the effects before which no path stores, sends or returns the value. It reads the whole operation, since a step that the cut
+  omits can expose it. The interpreter and the kernel disable such an effect, or the commit of such a transaction, once a root has started with the value.
+  No real execution has that state, so may and must both omit it, and the correct design is proven.
+
+| Option | Result |
+|---|---|
+| Answer unknown if a counterexample has such a guess | Rejected: the correct design stays unproven, and a guess could hide a real counterexample |
+| A lock around the generator, which each root takes | Rejected: it adds faults and states, and a root's own count precedes its first step |
+| A set of unexposed values in the state, for each input | Rejected: the exposure by one attempt would clear the value of a concurrent one |
+| Test the attempt's register at the effect | **Chosen.** It adds no member to the state |
+
+- **Left.** A call with `retry` is not tested, since its second sending follows the exposure. A root can still precede the count of such a call.
+- **Test.** `tests/intent/flows/regressions/unexposed_identifier_*`.

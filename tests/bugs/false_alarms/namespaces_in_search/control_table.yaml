@@ -1,0 +1,14 @@
+# With literals.
+# The labels are model-labelled.
+# expect ledger.debit/idempotency: proven
+topics:
+  orders: {fields: {order_id: {namespace: orders}}, identity: order_id}
+  returns: {fields: {return_id: {namespace: returns}}, identity: return_id}
+services:
+  ledger:
+    tables:
+      entries: {key: [source, reference], columns: {kind: [debit, credit]}, initial: absent}
+    operations:
+      debit: {subscribe: orders, steps: {insert: entries, key: [a, input.order_id], values: {kind: debit}, on_conflict: update}}
+      credit: {subscribe: returns, steps: {insert: entries, key: [b, input.return_id], values: {kind: credit}, on_conflict: update}}
+runtime: {operations: {ledger.debit: {delivery: at_least_once}, ledger.credit: {delivery: at_least_once}}}

@@ -1,0 +1,21 @@
+# A test limits what each booking adds to 2.
+# The labels are model-labelled.
+# expect s.book/invariants: not_proven
+services:
+  s:
+    tables:
+      trucks: {key: truck_id, columns: {used: int}, initial: {used: 0}}
+      slots: {key: booking_id, columns: {number: int}, initial: absent, invariant: row.number <= 33}
+      seen: {key: id, bookkeeping: true, initial: absent}
+    operations:
+      book:
+        request: {fields: {booking_id: string, truck_id: string, size: int}, identity: booking_id}
+        steps:
+          - {if: input.size > 2, then: {return: refused, rejected: true}}
+          - transaction:
+              - {insert: seen, key: input.booking_id, on_conflict: ignore, as: is_new}
+              - if: is_new
+                then:
+                  - {update: trucks, key: input.truck_id, set: {used: row.used + input.size}}
+                  - {read: trucks, key: input.truck_id, as: truck}
+                  - {insert: slots, key: input.booking_id, values: {number: truck.used}}

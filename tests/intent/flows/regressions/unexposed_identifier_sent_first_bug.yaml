@@ -1,0 +1,26 @@
+# The id is published before its insert, by a step that the cut omits.
+# The labels are model-labelled.
+# expect sale/invariants: disproven
+topics:
+  announced: {fields: {order_id: string}, identity: order_id}
+externals:
+  carrier: {idempotency: by_key}
+flows:
+  sale: {key: order_id, counters: [placed, cancelled], before: {placed: row.cancelled == 0}, covers: carrier}
+services:
+  orders:
+    tables:
+      orders: {key: order_id, initial: absent}
+    operations:
+      place:
+        request: {fields: {id: string}, identity: id}
+        requires: {idempotency: false}
+        steps:
+          - let: {order_id: fresh()}
+          - {publish: announced, values: {order_id: order_id}}
+          - {insert: orders, key: order_id, counts: {sale.placed: order_id}}
+          - {return: ok, values: {order_id: order_id}}
+      cancel:
+        request: {fields: {order_id: string}, identity: order_id}
+        steps: {call: carrier, key: input.order_id, counts: {sale.cancelled: input.order_id}}
+runtime: {operations: {orders.place: {routing: round_robin}, orders.cancel: {routing: round_robin}}}
