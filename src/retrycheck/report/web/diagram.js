@@ -113,6 +113,10 @@ function createDiagram(stepLocations, segment, heading) {
 
   function moveToStep(index) {
     showStep(index);
+    // The controls and the participants are sticky, and their heights depend on their texts.
+    const stickyPixels = controls.offsetHeight + diagram.querySelector(".participants").offsetHeight;
+    diagram.style.setProperty("--controls-height", `${controls.offsetHeight}px`);
+    steps[currentIndex].style.scrollMarginTop = `${stickyPixels + 8}px`;
     steps[currentIndex].scrollIntoView({ block: "nearest" });
   }
 
