@@ -1,6 +1,5 @@
 """The field by which an operation chooses among several jobs, as `message` does for a topic."""
 
-from collections.abc import Mapping
 from itertools import combinations
 from typing import NamedTuple
 
@@ -8,8 +7,11 @@ from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.reachability import collect_reached_steps
 from retrycheck.model.declarations import FieldType, Operation
 from retrycheck.model.expressions import Binary, Constant, InputField
-from retrycheck.model.steps import get_step_target
+from retrycheck.model.steps import Step, Update, get_step_target
 from retrycheck.model.type_channels import list_message_types
+
+# The target of a step, with a column if it is an update.
+_Target = tuple[str, str]
 
 
 class Selector(NamedTuple):
@@ -21,28 +23,34 @@ def find_selector(operation: Operation, flow: DataFlow) -> Selector | None:
     """Return the field whose values lead to the most separate jobs."""
     if operation.poll or list_message_types(operation.input):
         return None
-    work = {step.index: get_step_target(step) for step in flow.steps if is_marked_as_work(step)}
+    work_count = sum(map(is_marked_as_work, flow.steps))
     candidates = []
-    for name, field_type in operation.input.fields.items() if len(work) > 1 else ():
+    for name, field_type in operation.input.fields.items() if work_count > 1 else ():
         if (field := InputField(name)) in flow.tested_expressions and name.isidentifier():
             values = _list_values(flow, field, field_type)
-            reached = (collect_reached_steps(flow, {field: value}) for value in values)
-            jobs = {frozenset(work.keys() & indexes) for indexes in reached}
-            if (job_count := _count_separate_jobs(jobs, work)) > 1:
+            paths = [collect_reached_steps(flow, {field: value}) for value in values]
+            if (job_count := _count_separate_jobs(flow, paths)) > 1:
                 candidates.append((-job_count, Selector(name, values)))
     return min(candidates)[1] if candidates else None
 
 
-def _count_separate_jobs(jobs: set[frozenset[int]], targets: Mapping[int, str]) -> int:
-    """Each job is a set of step indexes. Return 0 if the jobs are variants of one job.
+def _collect_targets(step: Step) -> set[_Target]:
+    columns = step.assignments if isinstance(step, Update) else ("",)
+    return {(get_step_target(step), column) for column in columns}
+
+
+def _count_separate_jobs(flow: DataFlow, paths: list[set[int]]) -> int:
+    """`paths` has the reached step indexes for each value. Return 0 for variants of one job.
 
     Jobs that share a step are separate if their own steps meet on a target, and no shared step has
     the target of an own step. Otherwise the shared step would conflict with itself.
     """
+    work = {step.index: _collect_targets(step) for step in flow.steps if is_marked_as_work(step)}
+    jobs = {frozenset(work.keys() & path) for path in paths}
     shared = {index for first, second in combinations(jobs, 2) for index in first & second}
-    own = [{targets[index] for index in job - shared} for job in jobs if job - shared]
+    own = [{t for index in job - shared for t in work[index]} for job in jobs if job - shared]
     can_conflict = any(first & second for first, second in combinations(own, 2))
-    is_mixed = any(targets[index] in each for index in shared for each in own)
+    is_mixed = any(work[index] & each for index in shared for each in own)
     return len(own) if not shared or (can_conflict and not is_mixed) else 0
 
 

@@ -58,7 +58,7 @@ def split_model(source: ModelIndex, previous: Model | None) -> Model | None:
 
 
 def collect_shared_work(declared: Service, written: Service) -> set[tuple[str, str]]:
-    """Return the operation and target of each working step that several jobs of a selector run."""
+    """Return each operation with a selector and each target of only steps that its jobs share."""
     copies = Counter(
         (name, get_step_target(step), step.index)
         for handler in written.operations.values()
@@ -66,7 +66,8 @@ def collect_shared_work(declared: Service, written: Service) -> set[tuple[str, s
         if not list_message_types(declared.operations[name].input)
         for step in filter(is_marked_as_work, iter_steps(handler.steps))
     )
-    return {(name, target) for (name, target, _), count in copies.items() if count > 1}
+    own = {key[:2] for key, count in copies.items() if count == 1}
+    return {key[:2] for key in copies} - own
 
 
 def _map_typed_channels(index: ModelIndex) -> dict[Channel, Message]:
