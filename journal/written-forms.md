@@ -82,8 +82,8 @@ after the branches then brought the wrong proof back, and so did a `bool` as the
 handlers of that company, and planning did not end within 100 s.
 
 Now a `bool` can be a selector, and jobs may share steps if their own steps meet on a target that no shared step has. No handler of
-that company is split. The second pass drops its hazards on the targets of shared steps, one of which cost a correct model its proof. The price is a gap: a shared step on the target of an own step keeps a handler without `messages` from
-being split.
+that company is split. The second pass drops its hazards on the targets of shared steps, one of which cost a correct model its proof. The target of an update is its column. The price is a gap: a shared step on the target of an own step keeps a handler without
+`messages` from being split, and so do jobs that meet only through a read. Counting reads selected two handlers of that company.
 
 The rewrites then still proved six faulty obligations. Each is now pinned in `tests/constructs`, or a case of its own:
 
@@ -93,3 +93,8 @@ The rewrites then still proved six faulty obligations. Each is now pinned in `te
 | The typed forms replaced the other forms of their slice, and one missed a late claim behind an index | They are added to them |
 | A caller was not taken to overtake its own send of another type | It is, if it has a selector |
 | A column stored a key from a mapping, so the mapping stayed, and looked like an inbox. That needs no construct | The resolved form replaces that value too (`stored_key_hides_late_work_bug`) |
+
+The first forms lost one fact of the declared topic: if the identity omits the type, two types never have one identity. An ordinary
+handler with an inbox or an audit row by `event_id` became unknown, as two types could share that row. No test model had that shape,
+and the rewrites put the type into the identity. A probe by hand found it. The message of each type now keeps its `identity_scope`,
+and the domains of the searches separate the identities within one (`types_share_inbox_fix`).

@@ -263,7 +263,7 @@ def _separate_identity(message: Message, steps: Iterable[Step], namespace: str) 
         else field
         for name, field in message.fields.items()
     }
-    return replace(message, fields=fields)
+    return replace(message, fields=fields, identity_scope=remove_type_suffixes(namespace))
 
 
 def _specialize_block(

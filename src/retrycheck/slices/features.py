@@ -45,6 +45,7 @@ _IGNORED_MEMBERS = frozenset(
         "If.is_transparent",
         "Table.role",
         "Message.has_separate_types",
+        "Message.identity_scope",
     )
 )
 _ENCODER = msgspec.msgpack.Encoder()

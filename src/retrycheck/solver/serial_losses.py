@@ -410,12 +410,14 @@ def _relate_inputs(
     own, other = single.run.operation, peer.run.operation
     if own is other or contender.relation != "same key":
         return TRUE
+    is_same_topic = own.topic is not None and own.topic == other.topic
+    has_distinct_identity = is_same_topic or own.input.shares_identity_scope(other.input)
     return terms.conjoin(
         *[
             terms.equate_values(fields[_OWN][name], fields[_OTHER][name])
             for name, type_ in own.input.fields.items()
             if type_ == other.input.fields.get(name) and type_.kind in ("string", "int")
-            if own.topic is None or own.topic != other.topic or name not in own.input.identity
+            if not (has_distinct_identity and name in own.input.identity)
         ]
     )
 

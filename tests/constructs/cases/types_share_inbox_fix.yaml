@@ -1,30 +1,26 @@
-# expect wallet.apply/idempotency: proven
-# expect wallet.apply/recoverability: proven
-# expect wallet.apply/race_freedom: proven
-# One inbox serves both types, whose messages never have one identity.
+# expect bank.handle/idempotency: proven
+# expect bank.handle/recoverability: proven
+# expect bank.handle/race_freedom: proven
+# The identity omits the type, so no two types have one `event_id`.
 topics:
-  movements:
-    fields: {event_id: string, account_id: string, amount: int}
-    identity: event_id
-    messages: {credited: {}, debited: {}}
-externals:
-  mailer: {idempotency: by_key, once_per: step}
+  ev: {fields: {event_id: string, account: string, amount: int}, messages: {credit: {}, debit: {}}, identity: event_id}
+externals: {mail: {idempotency: by_key, once_per: event_id}}
 services:
-  wallet:
+  bank:
     tables:
-      inbox: {key: event_id, bookkeeping: true}
-      accounts: {key: account_id, columns: {balance: int}, initial: present}
+      accounts: {key: account, columns: {balance: int}, initial: present}
+      inbox: {key: event_id, initial: absent, bookkeeping: true}
     operations:
-      apply:
-        subscribe: movements
+      handle:
+        subscribe: ev
         steps:
           - transaction:
-              - {insert: inbox, key: input.event_id, on_conflict: ignore, as: is_first}
-              - if: is_first and input.message == credited
-                then: {update: accounts, key: input.account_id, set: {balance: row.balance + input.amount}}
-              - if: is_first and input.message == debited
-                then: {update: accounts, key: input.account_id, set: {balance: row.balance - input.amount}}
-          - {call: mailer, key: input.event_id, values: {subject: input.message}}
-runtime:
-  operations:
-    wallet.apply: {delivery: at_least_once}
+            - {insert: inbox, key: input.event_id, on_conflict: ignore, as: is_new}
+            - if: is_new
+              then:
+              - match: input.message
+                cases:
+                  credit: {update: accounts, key: input.account, set: {balance: row.balance + input.amount}}
+                  debit: {update: accounts, key: input.account, set: {balance: row.balance - input.amount}}
+          - {call: mail, key: input.event_id, values: {amount: input.amount}}
+runtime: {operations: {bank.handle: {delivery: at_least_once, routing: round_robin}}}
