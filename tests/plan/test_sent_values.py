@@ -142,9 +142,15 @@ def test_range(is_kept, steps):
         (False, "[send(1;)]"),
         (False, f"[{READ_FIXED}, send(r.count;)]"),
         (
-            True,
+            False,
             f"[{READ_FIXED}, {{let: {{next: r.count + 1}}}}, "
             "{update: fixed, key: input.id, set: {count: next}}, send(next;)]",
+        ),
+        (
+            True,
+            "[{transaction: [{read: fixed, key: input.id, for_update: true, as: r}, "
+            "{let: {next: r.count + 1}}, {update: fixed, key: input.id, set: {count: next}}, "
+            "send(next;)]}]",
         ),
         (False, "[send(input.position;), send(input.count;)]"),
     ],
