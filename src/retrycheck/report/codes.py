@@ -108,7 +108,8 @@ CAUSE_EXPLANATIONS = {
     "no_return": "No execution returns a result that the requirement could compare.",
     "undeclared_intent": "The verdict depends on what must happen only once. Declare that.",
     "unsupported_feature": "No engine covers this combination of steps. The reason names it.",
-    "limit": "The check needs more work than its limit allows. Lower its bounds, or split it.",
+    "limit": "The check needs more work than its limit allows. Lower its bounds, or split it. "
+    "An operation with `bounds` of its own has no limit on states or work.",
     "deadline": "The run ended before the check. Run it again, or give a longer --deadline.",
     "cancelled": "The run was cancelled before the check ended.",
     "fault": "A crash or the loss of a node ended the check. Run it again.",
