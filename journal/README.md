@@ -29,6 +29,7 @@ beside an entry holds its experiment or its losing design.
 - [The outcome that a duplicate hides](hidden-outcome-of-a-duplicate.md)
 - [No unrelated step may turn a faulty design into a proof](unrelated-steps.md)
 - [Checking a construct also as it would be written out](written-forms.md)
+- [A subscriber that only forwards its message hid most lints](forwarded-callees.md)
 
 ## The language
 
@@ -263,6 +264,7 @@ beside an entry holds its experiment or its losing design.
 - [Identity passed on](bug-identity-passed-on.md)
 - [No input carried a generated identifier](bug-input-never-names-fresh-id.md)
 - [Inputs share message](bug-inputs-share-message.md)
+- [An integer and a string never met in a key](bug-integer-and-string-keys.md)
 - [Kafka presets with different keys](bug-kafka-keys-differ.md)
 - [List key by position](bug-list-key-by-position.md)
 - [Loop repeats request](bug-loop-repeats-request.md)
@@ -401,6 +403,7 @@ beside an entry holds its experiment or its losing design.
 - [A conditional insert of literals was taken for a default](bug-conditional-insert-in-transaction.md)
 - [Message types, indexes and dead letters hid faults](bug-constructs-hide-faults.md)
 - [The interpreter measured progress against expired rows](bug-counter-rows-after-expiry.md)
+- [A counter with another addend than one literal was refuted](bug-counter-with-other-addends.md)
 - [An unconfirmed finding did not replay](bug-doubted-trace-does-not-replay.md)
 - [An entity that is named like a request](bug-entity-named-like-request.md)
 - [Deleting a fact disproved a proof](bug-fact-removal-disproves.md)
@@ -418,6 +421,7 @@ beside an entry holds its experiment or its losing design.
 - [A poller kept its member when its routing column changed](bug-poller-routing-column-changes.md)
 - [A poller with more stages than inputs](bug-poller-stages-beyond-capacity.md)
 - [Poller's condition ignored in sent values](bug-poller-where-ignored.md)
+- [A read by prefix saw rows in an empty table](bug-prefix-rows-in-empty-table.md)
 - [Two presets implied `at_most_once`](bug-presets-at-most-once.md)
 - [Presets and statements contradicted the defaults of their systems](bug-presets-contradict-defaults.md)
 - [Deleting a fact turned an unknown into a disproof](bug-publisher-doubt-needs-fact.md)
@@ -429,10 +433,13 @@ beside an entry holds its experiment or its losing design.
 - [A result was never null](bug-result-null-test.md)
 - [Two results were never equal](bug-results-never-equal.md)
 - [Several senders outlasted a retention](bug-retention-and-several-senders.md)
+- [A root named a generated id before anything had exposed it](bug-root-guesses-fresh-value.md)
 - [The three faulty designs that docs/proven.md listed](bug-rows-of-proven-md.md)
+- [The search gave fields of two namespaces one value](bug-search-ignores-namespaces.md)
 - [Segments do not join](bug-segments-do-not-join.md)
 - [Sender breaks list type](bug-sender-breaks-list-type.md)
 - [Sent null missed](bug-sent-null-missed.md)
+- [Two counters passed for one sequence, and other senders that do not count](bug-separate-counters.md)
 - [Sequence per row](bug-sequence-per-row.md)
 - [A row that enables a peer](bug-setup-row-of-peer.md)
 - [Early and late signals were proven](bug-signals-early-and-late.md)
@@ -602,6 +609,7 @@ beside an entry holds its experiment or its losing design.
 - [A local cluster refused the repair that it asked for](bug-local-cluster-refused-its-repair.md)
 - [A lost replication message stopped checkpoints](bug-lost-replication-message.md)
 - [A malformed SQLite page stops the queue](bug-malformed-sqlite-stops-queue.md)
+- [The migration stopped the running servers](bug-migration-stopped-old-servers.md)
 - [A move to PostgreSQL dropped the writes after the backup](bug-move-dropped-later-writes.md)
 - [A server with a new log answered from a restored backup](bug-new-server-answered-from-backup.md)
 - [A new table waited minutes for its copy](bug-new-table-waits-for-its-copy.md)
@@ -624,6 +632,7 @@ beside an entry holds its experiment or its losing design.
 - [A returning log replaced a newer head](bug-returning-log-undid-publication.md)
 - [A rolling move served two stores](bug-rolling-move-served-two-stores.md)
 - [A served report could change if its record was in doubt](bug-served-report-had-no-count.md)
+- [Servers deadlocked while they refilled a store](bug-servers-deadlocked-in-a-refill.md)
 - [A server returned to a former primary](bug-servers-returned-to-former-primary.md)
 - [A signal during a node's replay or verification loses confirmed runs](bug-signal-in-replay-loses-runs.md)
 - [A slow backup replaced a newer one](bug-slow-backup-replaced-newer-one.md)
