@@ -190,8 +190,12 @@ def test_backup_of_a_running_cluster_restores_its_reports(cluster, tmp_path):
     with cluster.create_client() as client:
         run = client.submit_run(create_unique_files())
         report = client.wait_for_report(run.id)
-    for action, directory in (("backup", cluster.data_directory), ("restore", tmp_path / "copy")):
-        result = run_command("admin", action, tmp_path / "backup", "--data-dir", directory)
+    # The original still runs, so the copy must not wait for its log.
+    for action, options in (
+        ("backup", ["--data-dir", cluster.data_directory]),
+        ("restore", ["--data-dir", tmp_path / "copy", "--discard-later-writes"]),
+    ):
+        result = run_command("admin", action, tmp_path / "backup", *options)
         assert result.returncode == 0, result.stderr
     eviction = run_command(
         "admin", "evict-cache", "--unused-days=0", "--data-dir", tmp_path / "copy"

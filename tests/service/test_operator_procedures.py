@@ -113,6 +113,7 @@ def test_server_with_a_new_log_waits_for_the_logs_of_the_backup(site, source):
     assert f":{first.port} confirmed after the backup" in wait_for_refused_start(second)
     for arguments in (["list-tokens"], ["create-token", "eve"], ["backup", site.directory / "b"]):
         assert site.run_admin(*arguments).returncode == 4
+    site.call_admin("evict-cache", "--unused-days=0")
     site.start_named_server("a")
     wait_until(second.has_started)
     writes.verify_writes(second)

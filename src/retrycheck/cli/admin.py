@@ -137,7 +137,7 @@ async def _run_action(arguments: argparse.Namespace) -> None:
     timeout_seconds = None if is_long else TRANSACTION_TIMEOUT_SECONDS
     with contextlib.closing(open_database(url, timeout_seconds=timeout_seconds)) as database:
         # A repair before a restore would leave the store with runs.
-        if not is_long and arguments.action not in (_print_status, _list_tokens):
+        if not is_long and arguments.action not in (_print_status, _list_tokens, _evict_cache):
             await _attach_log(database, arguments)
         await arguments.action(database, arguments)
 
