@@ -62,6 +62,7 @@ A second independent test, by a model, found eleven faults in the first two vers
   unless a log knows a later count: then the wait has no timeout.
 - A PostgreSQL that silently stops waiting for its standby reports the same settings as one that waits. To assume the worst would need an operator after each failover that kills a server.
 - A server of 0.1.0 that starts after a policy was set ignores it, and the first build ignores the scopes of tokens. `set-policy` refuses while one runs, but no row changes what their code reads.
+- A run that two tables lose together leaves no trace in the store. Only a comparison with every log finds it, which a request cannot wait for.
 - After `accept-loss`, a returning log cannot add its publications: later ones were decided against a head without them.
 - Once a backup has let the servers delete their segments, the store and that backup are the only two copies. To keep a third would make each log as large as the store.
 
@@ -74,4 +75,4 @@ A second independent test, by a model, found eleven faults in the first two vers
 ## Test
 
 `tests/service/test_operator_procedures.py` and `test_failovers.py` have the cases. `test_operator_sequences.py` runs seeded sequences of backups, restores, moves, resets, downgrades, lost logs, stops and kills
-on three servers, and compares every reply with a record.
+on three servers, and compares every reply with a record. Seeds 0 to 13 passed, with ten steps each. A downgrade is simulated there, by writes without a log.
