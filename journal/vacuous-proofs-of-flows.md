@@ -34,6 +34,7 @@ shows the smallest part of the sum in which the counts meet, and the proof must 
 |---|---|
 | Roots were computed on the cut, so a cycle outside it removed one, and every topic behind a cycle got one | Only a cycle that nothing else in the whole model leads to gets roots |
 | A branch behind a limit had to be reached only if the limit was a literal | `checker/limit_tests.py` follows counters through columns, messages and bindings |
+| A later independent test paid a bonus at the first and the tenth ride. A later row reaches the tenth, but lacks the first count | In one further search a stored counter can skip to its next threshold. That omits counts, so it tests only upper limits, and gives unknown |
 | Each expiry cost a fault, so a second guard with a `retention` gave a proof | An expiry is free. That exposed a redelivery that got a retry window of its own, which it no longer does |
 | An `int` and a string never met in one row | Unknown |
 | All `sequence` fields were one counter | Only those of one field and channel are, except under `ordering` |

@@ -13,6 +13,7 @@ from retrycheck.checker.engines import create_engine
 from retrycheck.checker.layers import FREE_FAILURE_LIMITS
 from retrycheck.model.facts import DELIVERIES
 from retrycheck.model.loader import ModelLoader
+from retrycheck.model.steps import Fail, iter_steps
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.planner.intent import cuts, data_conditions, searches
@@ -226,14 +227,21 @@ def list_violating_root_lists(slice_, abstraction):
 def can_wait_for_other_subscriber(whole, cut):
     """In must, an expiry waits for each input, and so does a final state.
 
-    A failed input without a `delivery` is neither retried nor dropped.
+    A failed input without a `delivery` is neither retried nor dropped, and one that fails for good
+    holds back the later ones of its subscriber.
     """
     kept_names = {item.name for item in (cut.operation, *cut.peers)}
     paths = {fact.path for fact in whole.facts}
     has_retention = any(item.retention for item in whole.externals.values())
     return any(
         has_retention
-        or (has_final_state(whole) and ("operations", item.name, "delivery") not in paths)
+        or (
+            has_final_state(whole)
+            and (
+                ("operations", item.name, "delivery") not in paths
+                or Fail in map(type, iter_steps(item.steps))
+            )
+        )
         for item in (whole.operation, *whole.peers)
         if item.topic and item.name not in kept_names
     )

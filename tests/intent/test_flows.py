@@ -184,3 +184,8 @@ def test_counterexample_has_one_name_for_a_value_and_no_value_that_was_not_writt
     text = json.dumps(to_builtins((segment.inputs, [(e.text, e.changes) for e in segment.events])))
     assert "order_id fresh#1" in text
     assert "fresh#2" not in text and "null" not in text
+
+
+@pytest.mark.xfail(strict=True, reason="Three roots are searched only without a fault.")
+def test_fault_that_needs_three_roots_and_a_redelivery_is_not_proven():
+    assert list_mismatches(DIRECTORY.with_name("last_two_identifiers_bug.yaml")) == []

@@ -14,6 +14,7 @@ from retrycheck.checker.assumptions import list_assumptions
 from retrycheck.checker.composed_guards import find_proof_obstacle
 from retrycheck.checker.counted_amounts import check_counted_amounts
 from retrycheck.checker.coverage import is_exhaustive
+from retrycheck.checker.distant_thresholds import check_distant_thresholds
 from retrycheck.checker.findings import FindingBuilder
 from retrycheck.checker.flow_assumptions import check_flow_assumptions
 from retrycheck.checker.layers import COMPOSED_LIMITS, LayeredSearch, UnsupportedFeaturesError
@@ -94,7 +95,11 @@ def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     if result.verdict != "proven" and result.cause != "low_bounds":
         return result
     lists = (*optional_lists, *slice_.composition.further_root_lists)
-    return _find_further_violation(slice_, lists, search) or result
+    result = _find_further_violation(slice_, lists, search) or result
+    if result.verdict != "proven":
+        return result
+    lists = (*slice_.composition.root_lists, *slice_.composition.further_root_lists)
+    return check_distant_thresholds(_remove_table_invariants(slice_), lists, search) or result
 
 
 def _find_further_violation(
