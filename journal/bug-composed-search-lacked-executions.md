@@ -29,6 +29,21 @@ States are those of the saga of eight services in `tests/support/sagas.py`, whic
 `test_late_acknowledgers_have_the_violations_of_slow_attempts` compares the chosen form with slow attempts in the plain search, and the
 reductions are now also compared with two faults. One labelled repair, `unblock_then_pay_fix`, had this very fault, and got a serial consumer.
 
+## Long modes
+
+Seeds from 55,000,000 on 5c520793, which lacks the resumption of callees. A seed is empty if it had nothing to compare.
+
+| Comparison | Passed | Empty | Timeouts | Failed |
+|---|---|---|---|---|
+| The kernel with the interpreter | 783 | 236 | 0 | 0 |
+| Reductions, with two faults | 1,805 | 195 | 0 | 0 |
+| Late acknowledgers with slow attempts | 1,900 | 100 | 0 | 0 |
+| Counted copies with separate inputs | 1,890 | 98 | 0 | 0 |
+| Each finding replays | 1,335 | 489 | 0 | 0 |
+| The cut with the whole model | 1,306 | 116 | 1 | 1 |
+
+In seed 55000857 a subscriber outside the cut fails for good, which keeps the whole model from a final state in must. The violation of the cut is real, and the test now compares it with may.
+
 ## What else cost states
 
 - The strictest order for each subscriber makes the order of arrivals part of the state. It now applies only under a `final_state`, to

@@ -55,7 +55,7 @@ The slowest new case needs two setup roots of its own topic, and takes 3.9 s.
 
 ## Evidence
 
-- With every guard and key disabled, each proven flow and `once_per` in `tests/intent` has a violation, but for one that then needs 101 roots (`tests/differential/test_labelled_flows.py`).
+- With every guard and key disabled, each proven flow and `once_per` in `tests/intent` has a violation, but for one that then needs 101 roots, one whose `assume` discards it, and three orders that hold by causality (`tests/differential/test_labelled_flows.py`).
 - Of nine further faulty designs that the author of the change wrote, seven were disproven at once, one was unknown and one was proven. All nine are disproven now, and their repairs are proven.
   That is a tuned figure.
 - Six more were aimed at gaps that a reading of the new code suggested, and five of them had a proof: a list that is longer than the bound, amounts that only faults add up, a limit in

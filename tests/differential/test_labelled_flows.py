@@ -21,6 +21,12 @@ PATHS = [
 
 # These reasons also say that a condition can fail, beyond the bounds or against an `assume`.
 VIOLATION_TEXTS = ("inputs or more to pass the limit", "discards that very step")
+# One count needs a row or a value that the other produces, so no guard or key protects the order.
+CAUSAL_PROOFS = (
+    "prefix_of_empty_table_fix",
+    "unexposed_identifier_fix",
+    "unexposed_identifier_transaction_fix",
+)
 
 
 def decide_intents(loaded, path, **options):
@@ -55,5 +61,6 @@ def test_proof_is_lost_without_its_guards_and_keys(path):
         if (composition := task.slice.composition) and composition.table in proven_names:
             slice_ = disable_guards(edit_composition(task.slice, abstraction=None))
             result = check_task(replace(task, slice=slice_))
-            assert result.findings or any(text in result.reason for text in VIOLATION_TEXTS)
+            is_lost = result.findings or any(text in result.reason for text in VIOLATION_TEXTS)
+            assert bool(is_lost) == (path.stem not in CAUSAL_PROOFS)
     assert obligations
