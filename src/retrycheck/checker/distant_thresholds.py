@@ -14,7 +14,14 @@ from retrycheck.analysis.counter_limits import list_counter_limits
 from retrycheck.analysis.footprints import Column
 from retrycheck.checker.count_witnesses import iter_count_sites
 from retrycheck.checker.layers import LayeredSearch
-from retrycheck.model.expressions import Binary, Constant, Expression, RowColumn, join_conditions
+from retrycheck.model.expressions import (
+    Binary,
+    BinaryOperator,
+    Constant,
+    Expression,
+    RowColumn,
+    join_conditions,
+)
 from retrycheck.model.rewriting import NO_INDEX, expand_steps, renumber_steps
 from retrycheck.model.steps import Call, If, Step, Update, Write
 from retrycheck.planner.intent.data_conditions import create_choice_test
@@ -93,7 +100,8 @@ def _iter_skips(step: Write, name: str, use: ColumnUse) -> Iterator[Update]:
     value = get_updates(step)[name]
     is_decrement = isinstance(value, Binary) and value.operator == "-"
     direction = min(use.directions) if is_decrement else max(use.directions)
-    ahead, behind = ("<", ">=") if direction > 0 else (">", "<=")
+    ahead: BinaryOperator = "<" if direction > 0 else ">"
+    behind: BinaryOperator = ">=" if direction > 0 else "<="
     previous = None
     for threshold in sorted(use.thresholds, reverse=direction < 0):
         target = Constant(threshold - direction)
