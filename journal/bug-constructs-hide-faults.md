@@ -23,3 +23,10 @@ lint, so that would have traded one wrong proof for others.
 
 **Cost.** Of 2,960 labelled test models, these changes cost none its proof. A consumer that gives its work up must now say
 `abandoned`. A proof with dead letters is usually one by search now. In a model with `messages`, the lints run twice.
+
+A second independent test found two more wrong proofs:
+
+| The fault | Cause | Fix | Test |
+|---|---|---|---|
+| The consumer of a dead letter starts after a `retention`, and refunds again | The joined window added both `retry_window`s, and trusted that of the consumer to cover the wait | It adds the consumer's `start_delay`, and is absent without that | `dead_letters_late_start_*` |
+| An ignored conflict on an index lets a booking pay without a row | The plain form put the key of the index in place of the primary key, so both inputs seemed to insert one row | The comparison of serial runs gets the primary key as a column, and a stored `fresh()` counts as a field of the identity | `index_conflict_ignored_*` |

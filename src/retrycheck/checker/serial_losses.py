@@ -4,6 +4,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from retrycheck.lints.constructs.displaced_keys import store_displaced_keys
 from retrycheck.lints.losses.candidates import Candidates, find_candidates
 from retrycheck.lints.losses.patterns import describe_loss_pattern
 from retrycheck.lints.losses.poison_inputs import fix_constant_rows
@@ -20,7 +21,7 @@ def _describe_plain_loss(slice_: Slice) -> str | None:
     """A history or an index hides the patterns of losses that need no retry, and prevents none."""
     if (plain := convert_operations(slice_, build_plain_operation)) is slice_:
         return describe_unanswered_call(slice_)
-    plain = normalize_slice(plain)
+    plain = normalize_slice(store_displaced_keys(plain, slice_))
     if reason := describe_loss_pattern(plain) or describe_unanswered_call(plain):
         return reason
     found = find_candidates(plain)

@@ -74,4 +74,6 @@ def _explain_facts(facts: tuple[MissingFact, ...], loaded: LoadedModel) -> tuple
         explained.append(fact)
         if attribute in ("delivery", "retry_window"):
             explained += (MissingFact((section, each, attribute)) for each in consumers)
+        if attribute == "retry_window":
+            explained += (MissingFact((section, each, "start_delay")) for each in consumers)
     return tuple(explained)

@@ -15,4 +15,6 @@ def add_consumer_facts(facts: tuple[Fact, ...], loaded: LoadedModel) -> tuple[Fa
             service = loaded.compiled_services.get(get_service_name(name))
             consumers = service.fact_lowering.consumers.get(name, ()) if service else ()
             further += [Fact((section, consumer, attribute), value) for consumer in consumers]
+            if attribute == "retry_window":
+                further += [Fact((section, name, "start_delay"), value) for name in consumers]
     return sort_facts({*facts, *further}) if further else facts

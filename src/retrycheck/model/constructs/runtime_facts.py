@@ -123,8 +123,8 @@ def _add_consumer(facts: Facts, name: str, consumer: str, is_settling: bool) -> 
     else:
         lowered |= {"redelivery": "possible"} if must.redeliver_settled else {}
         lowered |= {"drop": "possible"} if not is_settling or must.drop else {}
-    # A dead letter can wait for any time, unless the window of its consumer covers that.
-    windows = [each.get("retry_window") for each in (own, other)]
+    # A dead letter waits for the `start_delay` of its consumer.
+    windows = [own.get("retry_window"), other.get("start_delay"), other.get("retry_window")]
     if "unlimited" in windows or None not in windows:
         is_finite = "unlimited" not in windows
         lowered["retry_window"] = sum(int(str(w)) for w in windows) if is_finite else "unlimited"
