@@ -95,6 +95,6 @@ The rewrites then still proved six faulty obligations. Each is now pinned in `te
 | A column stored a key from a mapping, so the mapping stayed, and looked like an inbox. That needs no construct | The resolved form replaces that value too (`stored_key_hides_late_work_bug`) |
 
 The first forms lost one fact of the declared topic: if the identity omits the type, two types never have one identity. An ordinary
-handler with an inbox or an audit row by `event_id` became unknown, as two types could share that row. No test model had that shape,
+handler with an inbox or an audit row by `event_id` became unknown, as two types could share that row. The one test model with a shared inbox was not affected,
 and the rewrites put the type into the identity. A probe by hand found it. The message of each type now keeps its `identity_scope`,
 and the domains of the searches separate the identities within one (`types_share_inbox_fix`).
