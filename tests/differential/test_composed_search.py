@@ -247,6 +247,29 @@ def can_wait_for_other_subscriber(whole, cut):
     )
 
 
+def compare_cut(seed, whole, cut, may_lack_violations):
+    """Return the number of comparisons."""
+    actual, expected = find_violations(cut), find_violations(whole)
+    cut_roots = {name for item, _ in actual for name in item.operations}
+    can_wait, compared_count = can_wait_for_other_subscriber(whole, cut), 0
+    for (item, semantics), has_violation in expected.items():
+        if has_violation and may_lack_violations:
+            continue
+        roots = tuple(name for name in item.operations if name in cut_roots)
+        results = [
+            value
+            for (other, mode), value in actual.items()
+            if (other.operations, mode) == (roots, semantics)
+            and (other.fault_limit == item.fault_limit)
+        ]
+        # Such a wait only removes must executions, and each of those is one of may.
+        is_may_violation = expected.get((item, "may"), True)
+        admitted = {has_violation, is_may_violation if can_wait else has_violation}
+        assert set(results) <= admitted, (seed, item, semantics)
+        compared_count += len(results)
+    return compared_count
+
+
 @pytest.mark.parametrize("seeds", list_seed_batches(32), ids=str)
 def test_cut_has_the_violations_of_the_whole_model(seeds, monkeypatch):
     cut_slices = dict(iter_composed_slices(seeds, has_side_steps=True))
@@ -255,24 +278,11 @@ def test_cut_has_the_violations_of_the_whole_model(seeds, monkeypatch):
     for seed, whole in iter_composed_slices(cut_slices, has_side_steps=True):
         cut = cut_slices[seed]
         # An input of an operation outside the cut can be stuck without changing a count.
-        if has_final_state(whole) and len(whole.peers) > len(cut.peers):
+        has_other_stuck_inputs = has_final_state(whole) and len(whole.peers) > len(cut.peers)
+        compared_count += compare_cut(seed, whole, cut, has_other_stuck_inputs)
+        if has_other_stuck_inputs:
             whole, cut = (edit_composition(s, admits_stuck_inputs=True) for s in (whole, cut))
-        actual, expected = find_violations(cut), find_violations(whole)
-        cut_roots = {name for item, _ in actual for name in item.operations}
-        can_wait = can_wait_for_other_subscriber(whole, cut)
-        for (item, semantics), has_violation in expected.items():
-            roots = tuple(name for name in item.operations if name in cut_roots)
-            results = [
-                value
-                for (other, mode), value in actual.items()
-                if (other.operations, mode) == (roots, semantics)
-                and (other.fault_limit == item.fault_limit)
-            ]
-            # Such a wait only removes must executions, and each of those is one of may.
-            is_may_violation = expected.get((item, "may"), True)
-            admitted = {has_violation, is_may_violation if can_wait else has_violation}
-            assert set(results) <= admitted, (seed, item, semantics)
-            compared_count += len(results)
+            compared_count += compare_cut(seed, whole, cut, may_lack_violations=False)
     assert compared_count
 
 
