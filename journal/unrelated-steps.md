@@ -74,4 +74,4 @@ A lint also yields a hazard for each target now, since an `accept` of the first 
 
 ## Cost
 
-Measured in the last section.
+Of the 506 labelled models that were wholly proven, 9 lost that by these changes, and 6 further models lost a labelled proof. That count leaves out changes to flows and constructs. One of the six pinned a wrong proof, and a message whose identity an index finds was repaired in the lint. Each of the others has its proof again with one kind of declaration, which is in the model now. The cookbook's optional key needs `unique`. On the company of seed 4217, the lints found 49 further hazards beside about 1,100, of which 32 are `ignored-miss`. The three of those that were read each call a provider before a claim that can miss.

@@ -26,17 +26,29 @@ PASSING_VERDICTS = ("proven", "accepted")
 PINNED_IDS = set((BUG_DIRECTORY / "hidden_faults.txt").read_text().split())
 # These models are correct. They pin an unknown from rows that no input produces.
 CORRECT_MODELS = ("null_from_an_unreached_insert", "transition_from_stored_null")
-# An age limit ends an input that fails for ever, and under `snapshot` the added insert aborts the
-# second attempt.
+# An age limit ends an input that fails for ever. Under `snapshot`, the added insert aborts the
+# second attempt. A locked read also locks a row that the update misses. A test for a changed value
+# skips MySQL's unchanged update.
 REPAIRS = {
     ("add_age_limit", "null_set_elsewhere_bug"),
     ("add_age_limit", "without_delivery_twin"),
     ("add_insert_beside_work", "pg_advisory_lock_takes_snapshot"),
+    ("compare_locked_rows", "flag_set_after_miss_bug"),
+    ("compare_locked_rows", "miss_delete_line_bug"),
+    ("compare_locked_rows", "miss_then_same_table_bug"),
+    ("skip_unchanged_rows", "mysql_unchanged_update_hides_snapshot_bug"),
+    ("skip_unchanged_rows", "mysql_unchanged_update_shows_new_row_bug"),
+}
+# After these, and after `move_steps_into_callee`, another obligation has the finding.
+MOVED_FAULTS = {
+    ("compare_locked_rows", "aba_version_bug"),
+    ("compare_locked_rows", "probe_guard_ignored_then_charge_bug"),
+    ("skip_unchanged_rows", "null_routing_key_bug"),
 }
 
 
-# No lint finds these behind a subscriber that only forwards its message.
-OPEN_FAULTS = {
+# No check finds these after their rewrite.
+OPEN_FAULTS = {("compare_locked_rows", "race_after_three_setup_inputs")} | {
     ("move_steps_into_callee", name)
     for name in (
         "erased_by_subscriber_bug",
@@ -82,8 +94,7 @@ def list_passing_obligations(loaded, names):
 @pytest.mark.parametrize(("path", "rewrite", "names"), list(iter_parameters()))
 def test_unrelated_change_hides_no_fault(path, rewrite, names):
     case = rewrite_faulty_case(path, rewrite)
-    if case and rewrite == "move_steps_into_callee":
-        # The fault moves to another obligation.
+    if case and (rewrite == "move_steps_into_callee" or (rewrite, path.stem) in MOVED_FAULTS):
         assert not is_wholly_proven(case) or is_wholly_proven(read_case(path))
         return
     passing = list_passing_obligations(load_document(case.document), names) if case else []
@@ -91,8 +102,8 @@ def test_unrelated_change_hides_no_fault(path, rewrite, names):
     assert not passing or passing == list_passing_obligations(load_path(path), passing)
 
 
-@pytest.mark.xfail(strict=True, reason="No lint finds these faults behind a forwarding subscriber.")
+@pytest.mark.xfail(strict=True, reason="No check finds these faults after their rewrite.")
 @pytest.mark.parametrize(("rewrite", "name"), sorted(OPEN_FAULTS))
-def test_forwarding_subscriber_hides_no_fault(rewrite, name):
-    (path,) = BUG_DIRECTORY.rglob(f"{name}.yaml")
+def test_rewrite_hides_no_open_fault(rewrite, name):
+    (path,) = TEST_DIRECTORY.rglob(f"{name}.yaml")
     assert not is_wholly_proven(rewrite_faulty_case(path, rewrite))

@@ -103,9 +103,8 @@ def count_work(scale, operation):
         }
         report = asyncio.run(run_edit())
     counts = Counter({label: spy.call_count for label, spy in spies.items()})
-    # Whether the lints also see the edited service in a second form depends on its neighbors.
     forms = Counter(id(call.args[0]) for call in spies["lint queries"].call_args_list)
-    counts["lint queries"] = max(forms.values())
+    counts["lint queries of one form"] = max(forms.values())
     counts["checks"] = len(executor.tasks)
     counts["sent kilobytes"] = len(msgspec.msgpack.encode(executor.tasks)) // 1000
     known_digests = {chunk.digest for chunk in base_report.chunks}
@@ -125,6 +124,7 @@ def count_work(scale, operation):
 def test_work_of_an_edit_does_not_grow_with_the_company(operation, monkeypatch):
     monkeypatch.setattr(forked_queries, "TRIAL_SECONDS", math.inf)
     (small, small_bytes), (large, large_bytes) = (count_work(s, operation) for s in SCALES)
+    del large["lint queries"]  # The next test compares those.
     if operation == "PUBLISHER":
         # More subscribers rely on a further field, which has a check in each of the two models.
         assert large.pop("checks") <= small["checks"] + 2
@@ -133,3 +133,10 @@ def test_work_of_an_edit_does_not_grow_with_the_company(operation, monkeypatch):
     assert {label: count for label, count in large.items() if count > small[label]} == {}
     # With more publishers, the edited obligations can list a few blockers.
     assert large_bytes <= 2 * small_bytes
+
+
+@pytest.mark.xfail(strict=True, reason="In the larger company, further forms repeat the lints.")
+def test_lint_queries_of_an_edit_do_not_grow_with_the_company(monkeypatch):
+    monkeypatch.setattr(forked_queries, "TRIAL_SECONDS", math.inf)
+    small, large = (count_work(scale, "SUBSCRIBER")[0]["lint queries"] for scale in SCALES)
+    assert large <= small

@@ -208,6 +208,69 @@ def join_bindings(case):
             ]
 
 
+def _expand_updates(case, expand):
+    """Replace each plain update by `expand(step, read)`, where `read` binds its row."""
+    for service, _, operation, _ in _iter_handlers(case):
+        is_plain = "isolation" not in json.dumps(operation)
+        for block in list(iter_blocks(operation)) if is_plain else ():
+            steps, block[:] = block[:], []
+            for step in steps:
+                table = service["tables"][step["update"]] if "update" in step else {"unique": False}
+                if table.get("unique", True) and step.keys().isdisjoint(("index", "on_error")):
+                    read = {"read": step["update"], "key": step["key"], "as": case.create_name()}
+                    block += [step] if "fresh" in str(step["key"]) else expand(step, read)
+                else:
+                    block.append(step)
+
+
+def read_before_update(case):
+    def expand_update(step, read):
+        return [step] if "as" in step else [read, {"if": f"exists({read['as']})", "then": [step]}]
+
+    _expand_updates(case, expand_update)
+
+
+def compare_locked_rows(case):
+    """Write the `where` and the `row` of each update as a locked read and an `if`."""
+    transactions = ({"steps": s["transaction"]} for s in case.list_steps() if "transaction" in s)
+    inner = {id(s) for each in transactions for block in iter_blocks(each) for s in block}
+
+    def expand_update(step, read):
+        if "row." not in (text := json.dumps(step)):
+            return [step]
+        update = json.loads(re.sub(r"\brow\.", f"{read['as']}.", text))
+        condition = f"exists({read['as']}) and ({update.pop('where', 'true')})"
+        branch = {"if": condition.removesuffix(" and (true)"), "then": [update]}
+        branch["else"] = [{"let": {step["as"]: False}}] if "as" in step else []
+        steps = [read | {"for_update": True}, branch]
+        return steps if id(step) in inner else [{"transaction": steps}]
+
+    _expand_updates(case, expand_update)
+
+
+def skip_unchanged_rows(case):
+    for step in case.list_steps():
+        values = step.get("set") if "update" in step and not step.keys() & {"where", "as"} else None
+        if values and not re.search(r"row\.|fresh", json.dumps(values)):
+            texts = {n: v if isinstance(v, str) else json.dumps(v) for n, v in values.items()}
+            step["where"] = " or ".join(f"row.{name} != ({text})" for name, text in texts.items())
+
+
+def add_soft_deletion(case):
+    """Let each update test a flag that no step sets."""
+    for table in _list_tables(case):
+        table["columns"] = {**(table.get("columns") or {}), "is_purged": "bool"}
+        if isinstance(table.get("initial"), dict):
+            table["initial"]["is_purged"] = False
+    for step in case.list_steps():
+        if "insert" in step:
+            step["values"] = {**(step.get("values") or {}), "is_purged": False}
+        elif "update" in step:
+            step["where"] = f"({step.get('where', 'true')}) and not row.is_purged".removeprefix(
+                "(true) and "
+            )
+
+
 def _accept_target(operation, target, requirements):
     entries = [{"requirement": r, "target": target, "reason": "Harmless."} for r in requirements]
     operation["accept"] = [*convert_to_list(operation.get("accept", [])), *entries]
@@ -347,6 +410,10 @@ HIDING_REWRITES = {
         add_insert_beside_work,
         move_steps_into_callee,
         join_bindings,
+        read_before_update,
+        compare_locked_rows,
+        skip_unchanged_rows,
+        add_soft_deletion,
         accept_repeated_email,
         accept_lost_email,
         add_logging_flags,

@@ -137,6 +137,21 @@ class DataFlow:
             for each in iter_steps(transaction.steps if transaction else ())
         )
 
+    def uses_result(self, step: Step, call: Call) -> bool:
+        """Tell whether the result of `call` decides `step`. A `fail` on it only delays the step."""
+        branches = (each for each in self.list_dependencies(step) if isinstance(each, If))
+        conditions = [
+            branch.condition
+            for branch in branches
+            if any(each is step or isinstance(each, Return) for each in iter_steps((branch,)))
+            if all(
+                can_reach_end(block) or any(isinstance(each, Return) for each in iter_steps(block))
+                for block in (branch.then_steps, branch.else_steps)
+            )
+        ]
+        uses = self.collect_uses((*get_expressions(step), *conditions))
+        return any(use.step_index == call.index for use in uses)
+
     def get_transaction(self, step: Step) -> Transaction | None:
         return self._transactions.get(step.index)
 

@@ -19,7 +19,7 @@ import itertools
 import sys
 from collections.abc import Iterator, Mapping
 
-from retrycheck.analysis.cell_accesses import Cell, can_share_row
+from retrycheck.analysis.cell_accesses import Cell, can_share_row, get_assignments
 from retrycheck.analysis.data_flows import EXISTENCE, is_marked_as_work
 from retrycheck.analysis.preconditions import OTHER_VALUE, Condition, get_written_value
 from retrycheck.analysis.reachability import collect_reached_steps
@@ -33,7 +33,8 @@ from retrycheck.lints.chains import (
 )
 from retrycheck.lints.handoffs import Source, create_source, list_writers
 from retrycheck.lints.status_conflicts import admits_status
-from retrycheck.model.expressions import BindingMember, Constant, InputField
+from retrycheck.lints.version_guards import list_guards
+from retrycheck.model.expressions import Binary, BindingMember, Constant, InputField
 from retrycheck.model.steps import (
     Call,
     Fail,
@@ -342,11 +343,9 @@ class _Race:
             return None
         if not (self._has_second_input or self._is_released_before(later)):
             return None
-        is_tested = later.has_test(self._cell)
-        is_repeated = later.is_increment and not is_tested
-        if is_repeated and not any(
-            map(self._has_shared_key, later.invocation.collect_claims(later.step))
-        ):
+        is_repeated = later.is_increment and not later.has_test(self._cell)
+        is_claimed = any(map(self._has_shared_key, later.invocation.collect_claims(later.step)))
+        if (is_repeated and not is_claimed) or self._ignores_amount(later):
             return (
                 f"which {later.invocation.name} changes only later, so another input can pass the "
                 "same test. Change it in the statement that tests it, or test it again in the "
@@ -361,6 +360,23 @@ class _Race:
                 "too."
             )
         return None
+
+    def _ignores_amount(self, later: InvocationWrite) -> bool:
+        """Tell whether the first test compares a field, and that of `later` omits its amount."""
+        flow, value = (
+            later.invocation.analysis.flow,
+            get_assignments(later.step).get(self._cell.column),
+        )
+        amounts = flow.collect_fields([value] if value and later.is_increment else [])
+        first = self._first.analysis
+        compares_field = any(
+            first.flow.collect_fields([node]) and self._cell in first.collect_cells([node])
+            for node in first.flow.iter_nodes(first.flow.list_conditions(self._handoff))
+            if isinstance(node, Binary) and node.operator in ("<", "<=", ">", ">=")
+        )
+        is_own_test = later.write.cell in later.write.tested
+        tested = flow.collect_fields(list_guards(flow, later.step))
+        return compares_field and is_own_test and bool(amounts) and amounts.isdisjoint(tested)
 
     def _describe_overwrite(self, later: InvocationWrite) -> str | None:
         cell = self._cell

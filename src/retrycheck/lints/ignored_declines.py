@@ -1,4 +1,4 @@
-"""Work that follows a failed outcome of a call, exactly as it follows a success.
+"""Work that follows a failed outcome or a rejection, exactly as it follows a success.
 
 The failure is followed through bindings and rows of the attempt, the status of a callee, and the
 fields of a message, a request or a job. A step is exempt only if it tests or uses the failure.
@@ -10,7 +10,11 @@ from typing import NamedTuple
 
 from retrycheck.analysis.data_flows import DataFlow, collect_members, list_outcome_variables
 from retrycheck.analysis.footprints import is_send
-from retrycheck.analysis.reachability import collect_statuses, decide_condition
+from retrycheck.analysis.reachability import (
+    collect_reached_steps,
+    collect_statuses,
+    decide_condition,
+)
 from retrycheck.lints.failure_paths import (
     FailurePaths,
     Path,
@@ -195,6 +199,11 @@ class _FailureTracer:
     def _iter_answers(self, name: str) -> Iterator[tuple[_Answers, str]]:
         flow = get_flow(self._relations, name)
         returns = [step for step in flow.steps if isinstance(step, Return)]
+        rejections = {step.index: step.status for step in returns if step.rejected}
+        others = collect_reached_steps(flow, {}) - rejections.keys()
+        accepted = frozenset(collect_statuses(flow, others))
+        for rejection in sorted(set(rejections.values()) - accepted):
+            yield _Answers(rejection, accepted), f"{name} rejects a request with {rejection}"
         for call in _iter_needed_calls(flow):
             for paths in self.iter_paths(flow, call):
                 indexes = set[int]().union(*(path.indexes for path in paths.successes))
@@ -228,8 +237,12 @@ def _can_meet_failure(relations: Relations, callee: str) -> bool:
 
 @derive_relation()
 def _summarize_calls(relations: Relations, name: str) -> Mapping[None, tuple[bool, list[str]]]:
-    """Return whether an external that `name` needs can fail, and the operations that it needs."""
-    calls = list(_iter_needed_calls(get_flow(relations, name)))
+    """Return whether `name` can reject or meet a failed outcome, and the operations it needs."""
+    flow = get_flow(relations, name)
+    calls = list(_iter_needed_calls(flow))
+    can_reject = any(isinstance(step, Return) and step.rejected for step in flow.steps)
     externals = (relations.externals[call.target] for call in calls if not call.calls_operation)
     callees = dict.fromkeys(call.target for call in calls if call.calls_operation)
-    return {None: (any(external.failed_outcomes for external in externals), list(callees))}
+    return {
+        None: (can_reject or any(external.failed_outcomes for external in externals), list(callees))
+    }

@@ -379,7 +379,7 @@ def _can_await(flow: DataFlow, work: Step, update: Step) -> bool:
     calls = (s for s in flow.steps[: update.index] if isinstance(s, Call) and not s.bookkeeping)
     row_fields = flow.collect_fields(get_key(update))
     if any(
-        call.key and (flow.depends_on(update, call) or flow.collect_fields(call.key) == row_fields)
+        call.key and (flow.uses_result(update, call) or flow.collect_fields(call.key) == row_fields)
         for call in calls
     ):
         return False

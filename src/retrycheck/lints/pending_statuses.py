@@ -81,6 +81,10 @@ def _iter_crossed_statuses(chains: Chains, profile: ServiceProfile, name: str) -
     for step in steps if topic else ():
         invocation = chains.get_first_invocation(name)
         for write in filter(_is_blind_literal, invocation.preconditions.get_writes(step)):
+            # A test of a column that the operation also writes is a version guard.
+            versions = write.tested & invocation.preconditions.written_cells
+            if isinstance(step, Update) and any(cell.column for cell in versions):
+                continue
             for contender, _, other in _iter_blind_literals(chains, write.cell):
                 if contender.analysis.operation.topic != topic and other.value != write.value:
                     reason = (
@@ -258,7 +262,7 @@ def _is_webhook(
     flow, targets = contender.analysis.flow, {get_step_target(step) for _, step in exits}
     if any(
         is_irreversible(relations, contender, call)
-        and (flow.depends_on(write, call) or call.target in targets)
+        and (flow.uses_result(write, call) or call.target in targets)
         for call in flow.steps[: write.index]
         if isinstance(call, Call)
     ):

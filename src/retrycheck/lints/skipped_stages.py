@@ -6,7 +6,17 @@ from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.reachability import collect_reached_steps, decide_condition
 from retrycheck.lints.overtaken_messages import check_early_inputs, iter_transitions
 from retrycheck.model.expressions import Binding, BindingMember, Expression, RowColumn
-from retrycheck.model.steps import Call, Fail, Publish, Read, Return, Step, Update, get_step_target
+from retrycheck.model.steps import (
+    Call,
+    Fail,
+    Insert,
+    Publish,
+    Read,
+    Return,
+    Step,
+    Update,
+    get_step_target,
+)
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.skipped_work import can_do_work
@@ -23,7 +33,10 @@ def iter_skipped_stages(
             owed, reached = (_list_effects(flow, update.table, column, e) for e in (source, final))
             if update not in owed or update in reached or any(s not in owed for s in reached):
                 continue
-            for step in (s for s in owed if isinstance(s, Call | Publish) and s not in reached):
+            jobs = {each.poll.table for each in profile.pollers.values() if each.poll}
+            sends = [s for s in owed if isinstance(s, Call | Publish)]
+            inserts = [s for s in owed if isinstance(s, Insert) and s.table in jobs]
+            for step in (s for s in (*sends, *inserts) if s not in reached):
                 if not can_do_work(step, relations.externals):
                     continue
                 target = get_step_target(step)

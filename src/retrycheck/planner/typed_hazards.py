@@ -19,6 +19,7 @@ from retrycheck.model.type_channels import (
     restore_fact_path,
 )
 from retrycheck.planner.derivations import Derivation, select_readers, update_queries
+from retrycheck.planner.folded_statements import fold_statements, select_folded_services
 from retrycheck.planner.forked_queries import iter_query_jobs, iter_query_results
 from retrycheck.planner.forwarded_callees import (
     restore_caller_path,
@@ -65,6 +66,7 @@ def _select_split_services(source: ModelIndex, written: Model) -> set[str]:
 FORMS = (
     Form(split_model, _select_split_services, restore_fact_path, collect_shared_work),
     Form(write_callees_as_subscribers, select_affected_services, restore_caller_path),
+    Form(fold_statements, select_folded_services, restore_fact_path),
 )
 
 

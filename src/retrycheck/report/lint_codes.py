@@ -318,7 +318,7 @@ LINT_TEXTS = {
     ),
     "ignored-decline": LintText(
         ("recoverability",),
-        "A step does the same work after a failed outcome as after a success. It can be in the "
+        "A step follows a failed outcome or a rejection as it follows a success. It can be in the "
         "operation of the call, in a caller that gets the same status or tests none, or in a "
         "subscriber, callee or poller that gets the outcome in its input. Storing or sending the "
         "outcome excuses only the step that does so.",

@@ -36,4 +36,4 @@ services:
               - if: order.slot_id != null
                 then:
                   - {read: slots, key: order.slot_id, for_update: true, as: slot}
-                  - {if: slot.free > 0, then: [{update: slots, key: order.slot_id, set: {free: slot.free - 1}}]}
+                  - {if: slot.free > 0, then: [{update: slots, key: order.slot_id, set: {free: slot.free - 1}, bookkeeping: true}]}

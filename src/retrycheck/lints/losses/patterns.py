@@ -44,6 +44,7 @@ from retrycheck.semantics.properties.checks import find_refusal_steps
 from retrycheck.semantics.properties.endings import find_steps_before_ending
 from retrycheck.semantics.properties.findings import Executable
 from retrycheck.semantics.properties.partial_paths import (
+    FALSE,
     NULL,
     TRUE,
     Valuation,
@@ -142,7 +143,9 @@ def _iter_suppressed_work(slice_: Slice, first: Insert, second: Insert) -> Itera
             if step in unmarked and step not in marked and not elements.isdisjoint(nodes):
                 yield step
     elif second.on_conflict == "ignore" and first in work and second in work:
-        visits = iter_visits(operation, {}, False, lambda is_later, s: is_later or s is first)
+        reads = (s for s in _list_row_statements(operation, first) if s.index < first.index)
+        absent: Valuation = {Exists(s.binding or ""): FALSE for s in reads if isinstance(s, Read)}
+        visits = iter_visits(operation, absent, False, lambda is_later, s: is_later or s is first)
         is_certain = {is_later for step, is_later in visits if step is second} == {True}
         if is_certain and _has_other_data(operation, first, second):
             yield second

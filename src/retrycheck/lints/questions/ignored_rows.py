@@ -9,7 +9,7 @@ from retrycheck.lints.declarations import settle_by_flow
 from retrycheck.lints.questions.sites import is_applied_call, is_blind_write
 from retrycheck.model.expressions import Constant
 from retrycheck.model.intent import Count
-from retrycheck.model.steps import Call, Publish, Update, get_step_target
+from retrycheck.model.steps import Call, Publish, Read, Update, get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.slices.edits import declare_in_table
@@ -77,7 +77,12 @@ def _list_contender_fields(profile: ServiceProfile, name: str, update: Update) -
 
 
 def _can_miss_unnoticed(profile: ServiceProfile, name: str, update: Update) -> bool:
-    earlier = profile.get_data_flow(name).steps[: update.index]
+    flow = profile.get_data_flow(name)
+    earlier = [
+        step
+        for step in flow.steps[: update.index]
+        if not isinstance(step, Read) or any(flow.depends_on(later, step) for later in flow.steps)
+    ]
     return not (
         update.binding
         or profile.service.tables[update.table].initial == "present"

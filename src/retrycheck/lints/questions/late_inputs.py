@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.data_flows import EXISTENCE, DataFlow
 from retrycheck.analysis.footprints import is_send
 from retrycheck.analysis.reachability import decide_condition
 from retrycheck.lints.declarations import settle_by_flow
@@ -13,8 +13,8 @@ from retrycheck.lints.questions.sites import (
     get_profile,
     list_other_writers,
 )
-from retrycheck.model.expressions import Constant, Expired, Expression, RowColumn
-from retrycheck.model.steps import Call, If, Publish, Step, get_step_target
+from retrycheck.model.expressions import Binding, Constant, Expired, Expression, RowColumn
+from retrycheck.model.steps import Call, If, Publish, Step, Write, get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.slices.values import Hazard
@@ -74,7 +74,7 @@ def _has_sent_effect(relations: Relations, name: str, table: str) -> bool:
 
 
 def _handles_value(flow: DataFlow, table: str, column: str, value: Expression) -> bool:
-    """Tell whether a branch depends on `table`, or a `where` on `column` admits `value`."""
+    """Tell whether a branch tests a column of `table`, or a `where` on `column` admits `value`."""
 
     def admits_value(step: Step) -> bool:
         where = getattr(step, "where", None)
@@ -84,11 +84,13 @@ def _handles_value(flow: DataFlow, table: str, column: str, value: Expression) -
             decide_condition(flow, where, {RowColumn(column): value.value}) is not False
         )
 
-    tested = {
-        dependency.index
+    # That the row exists says nothing about its expiry.
+    conditions = [step.condition for step in flow.steps if isinstance(step, If)]
+    tested = {use.step_index for use in flow.collect_uses(conditions) if use.member != EXISTENCE}
+    tested.update(
+        step.index
         for step in flow.steps
-        if isinstance(step, If)
-        for dependency in flow.list_dependencies(step)
-    }
+        if isinstance(step, Write) and Binding(step.binding or "") in flow.tested_expressions
+    )
     steps = (step for step in flow.steps if get_step_target(step) == table)
     return any(step.index in tested or admits_value(step) for step in steps)

@@ -1,0 +1,225 @@
+"""Writes each statement in the one spelling that the lints know. It keeps all step indexes.
+
+- A `read`, and an `if` on it around one write of that row, become a conditional write.
+- A value that an `update` takes from a `read` of its row in its transaction becomes one of `row`.
+- `row.x + a - b` becomes `row.x + (a - b)`.
+- A `where` loses each test that guards nothing: that a value differs from the assigned one, and one
+  of columns that no step changes, unless another statement tests those differently.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from functools import partial, reduce
+from weakref import WeakKeyDictionary
+
+from msgspec.structs import replace
+
+from retrycheck.analysis.cell_accesses import get_assignments
+from retrycheck.analysis.footprints import get_input_channel
+from retrycheck.model.declarations import Model, Service, Table
+from retrycheck.model.expressions import (
+    Binary,
+    BinaryOperator,
+    BindingMember,
+    Constant,
+    Exists,
+    Expression,
+    RowColumn,
+    Unary,
+    iter_conjuncts,
+    iter_nodes,
+)
+from retrycheck.model.rewriting import map_blocks, replace_operands, substitute_operands
+from retrycheck.model.steps import (
+    If,
+    Insert,
+    Let,
+    Read,
+    Step,
+    Update,
+    Write,
+    get_step_target,
+    iter_steps,
+    map_steps,
+)
+from retrycheck.relations.index import ModelIndex
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.schema.values import compute_digest
+from retrycheck.slices.normalization import normalize_service
+
+_FALSE = Constant(False)
+# `None` stands for a service that stays as it is.
+_FOLDED_SERVICES = WeakKeyDictionary[ServiceProfile, Service | None]()
+
+
+def fold_statements(source: ModelIndex, _previous: Model | None) -> Model | None:
+    """Return `None` if every statement has that spelling."""
+    folded = {}
+    for name, profile in source.profiles.items():
+        if profile not in _FOLDED_SERVICES:
+            _FOLDED_SERVICES[profile] = _fold_service(
+                normalize_service(source.model.services[name])
+            )
+        if (service := _FOLDED_SERVICES[profile]) is not None:
+            folded[name] = service
+    return replace(source.model, services=source.model.services | folded) if folded else None
+
+
+def select_folded_services(source: ModelIndex, written: Model) -> set[str]:
+    """Return the services that `written` changes, and the callers of a changed operation."""
+    declared = source.model.services
+    names = {name for name, service in written.services.items() if service is not declared[name]}
+    channels = {
+        get_input_channel(operation)
+        for name in names
+        for operation in written.services[name].operations.values()
+        if operation.kind == "request"
+        and operation is not declared[name].operations[operation.name]
+    }
+    return names.union(*(source.sending_services.get(channel, ()) for channel in channels))
+
+
+def _fold_service(service: Service) -> Service | None:
+    steps = {n: _fold_block(o.steps, service.tables, {}) for n, o in service.operations.items()}
+    constant_tests = _collect_constant_tests(
+        s for block in steps.values() for s in iter_steps(block)
+    )
+    operations = {}
+    for name, operation in service.operations.items():
+        block = map_steps(steps[name], lambda step: _remove_idle_tests(step, constant_tests))
+        block = map_steps(block, _group_amounts)
+        operations[name] = (
+            operation if block == operation.steps else replace(operation, steps=block)
+        )
+    if all(operations[name] is operation for name, operation in service.operations.items()):
+        return None
+    return replace(
+        service, operations=operations, digest=compute_digest((service.digest, "folded"))
+    )
+
+
+def _fold_block(
+    block: tuple[Step, ...], tables: Mapping[str, Table], enclosing: Mapping[str, Read]
+) -> tuple[Step, ...]:
+    """`enclosing` has, by table, the last read that no write of that table has followed."""
+    reads, folded = dict(enclosing), list[Step]()
+    for step in block:
+        if isinstance(step, If) and (parts := _fold_branch(step, tables, reads)):
+            folded += parts
+        elif isinstance(step, Update) and (read := reads.get(step.table)) and read.for_update:
+            columns = _map_columns(read, tables) if read.key == step.key else {}
+            folded.append(substitute_operands(step, columns))
+        else:
+            inherited = reads if isinstance(step, If) else {}
+            folded.append(
+                map_blocks(step, partial(_fold_block, tables=tables, enclosing=inherited))
+            )
+        for write in (each for each in iter_steps((step,)) if isinstance(each, Write)):
+            reads.pop(write.table, None)
+        if isinstance(step, Read) and step.binding and not step.lagging:
+            reads[step.table] = step
+    return tuple(folded)
+
+
+def _map_columns(read: Read, tables: Mapping[str, Table]) -> dict[Expression, Expression]:
+    columns = tables[read.table].columns
+    return {BindingMember(read.binding or "", column): RowColumn(column) for column in columns}
+
+
+def _fold_branch(
+    branch: If, tables: Mapping[str, Table], reads: Mapping[str, Read]
+) -> list[Step] | None:
+    if len(branch.then_steps) != 1 or not isinstance(
+        write := branch.then_steps[0], Insert | Update
+    ):
+        return None
+    read = reads.get(write.table)
+    if read is None or read.key != write.key or not tables[write.table].unique:
+        return None
+    lets = [step for step in branch.else_steps if isinstance(step, Let)]
+    if len(lets) < len(branch.else_steps) or any(v != _FALSE for s in lets for _, v in s.bindings):
+        return None
+    exists = Exists(read.binding or "")
+    placeholders = [
+        Let(let.index, tuple(item for item in let.bindings if item[0] != write.binding))
+        for let in lets
+    ]
+    if isinstance(write, Insert):
+        is_folded = write.on_conflict == "ignore" and branch.condition == Unary("not", exists)
+        return [Let(branch.index, ()), write, *placeholders] if is_folded else None
+    columns = _map_columns(read, tables)
+    tests = [replace_operands(t, columns) for t in iter_conjuncts(branch.condition) if t != exists]
+    if exists in iter_nodes(tests) or not all(
+        RowColumn in map(type, iter_nodes([t])) for t in tests
+    ):
+        return None
+    where = _join_tests([*tests, *iter_conjuncts(write.where)])
+    update = substitute_operands(replace(write, where=where), columns)
+    return [Let(branch.index, ()), update, *placeholders]
+
+
+def _join_tests(tests: list[Expression]) -> Expression | None:
+    return reduce(lambda left, right: Binary("and", left, right), tests) if tests else None
+
+
+def _collect_constant_tests(all_steps: Iterable[Step]) -> set[tuple[str, Expression]]:
+    """Return each table and test of a `where` that is the only one of columns that never change."""
+    tests, changed = defaultdict[tuple[str, str], set[Expression]](set), set[tuple[str, str]]()
+    for write in (step for step in all_steps if isinstance(step, Write)):
+        changed.update((write.table, column) for column in get_assignments(write))
+        for test in iter_conjuncts(write.where):
+            for node in (node for node in iter_nodes([test]) if isinstance(node, RowColumn)):
+                tests[write.table, node.name].add(test)
+
+    def is_constant(table: str, node: Expression) -> bool:
+        if isinstance(node, RowColumn):
+            return (table, node.name) not in changed and len(tests[table, node.name]) == 1
+        return isinstance(node, Binary | Unary | Constant)
+
+    return {
+        (table, test)
+        for (table, _), group in tests.items()
+        for test in group
+        if all(is_constant(table, node) for node in iter_nodes([test]))
+    }
+
+
+def _remove_idle_tests(step: Step, constant_tests: set[tuple[str, Expression]]) -> Step:
+    if not isinstance(step, Update) or step.where is None:
+        return step
+    tests = list(iter_conjuncts(step.where))
+    kept = [
+        test
+        for test in tests
+        if (get_step_target(step), test) not in constant_tests
+        if step.binding or not _tests_difference(test, step)
+    ]
+    return step if kept == tests else replace(step, where=_join_tests(kept))
+
+
+def _group_amounts(step: Step) -> Step:
+    if not isinstance(step, Insert | Update) or not step.assignments:
+        return step
+    grouped = {name: _group_sum(RowColumn(name), value) for name, value in step.assignments.items()}
+    return replace(step, assignments=grouped)
+
+
+def _group_sum(column: RowColumn, value: Expression) -> Expression:
+    if not (isinstance(value, Binary) and value.operator in ("+", "-")):
+        return value
+    match _group_sum(column, value.left):
+        case Binary("+" | "-" as sign, left, amount) if left == column:
+            operator: BinaryOperator = "+" if sign == value.operator else "-"
+            return Binary(sign, column, Binary(operator, amount, value.right))
+    return value
+
+
+def _tests_difference(test: Expression, update: Update) -> bool:
+    """Tell whether `test` fails only for a row that `update` would leave as it is."""
+    pending, parts = [test], set[frozenset[Expression]]()
+    for part in pending:
+        if isinstance(part, Binary) and part.operator == "or":
+            pending += part.left, part.right
+        elif isinstance(part, Binary) and part.operator == "!=":
+            parts.add(frozenset((part.left, part.right)))
+    return parts >= {frozenset((RowColumn(c), v)) for c, v in update.assignments.items()} != set()

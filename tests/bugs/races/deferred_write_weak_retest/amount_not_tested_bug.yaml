@@ -1,0 +1,23 @@
+# The request tests for the amount, and its job only for a positive budget, which it overdraws.
+# expect ads.bid/race_freedom: not_proven
+topics: {spends: {fields: {spend_id: string, campaign: string, amount: int}, identity: spend_id}}
+services:
+  ads:
+    tables:
+      budgets: {key: campaign, columns: {left: int, is_active: bool}, initial: present}
+      seen: {key: spend_id, initial: absent, bookkeeping: true}
+    operations:
+      bid:
+        request: {fields: {spend_id: string, campaign: string, amount: int}, identity: spend_id}
+        steps:
+          - {read: budgets, key: input.campaign, as: budget}
+          - {if: budget.left >= input.amount, then: {publish: spends, values: {spend_id: input.spend_id, campaign: input.campaign, amount: input.amount}}}
+      debit:
+        subscribe: spends
+        steps:
+          - transaction:
+              - {insert: seen, key: input.spend_id, on_conflict: ignore, as: is_new}
+              - {if: is_new, then: {update: budgets, key: input.campaign, where: row.left > 0, set: {left: row.left - input.amount}}}
+runtime:
+  operations:
+    ads.debit: {delivery: at_least_once}
