@@ -5,5 +5,5 @@
 - **Cause.** The estimate of the inputs that a later row needs knew only `column + literal`. Any other form needed one input, so three inputs refuted it.
 - **Fix.** `checker/counter_distances.py` adds up the literals and the ranges of the fields in any form, and follows the columns that a value is made from. An addend of
   unknown size counts as 1. Only an unlimited field that no step compares with a literal, a result or an open initial value makes each value reachable at once.
-- **Left.** Such a field is taken to reach values in both directions, even if it can only raise the counter.
+- **Wrong guess.** That such a field reaches values in both directions. A refill of any positive amount then hid a stock that single bookings take below a limit.
 - **Test.** `tests/bugs/scenarios/copied_counter_is_refuted`.

@@ -9,6 +9,6 @@
   the receiver's key tells them apart. An increment counts only if it changes the row that is read, a miss is tested, and no other attempt can come between the
   two: by a row lock, a `lock`, snapshot isolation or a comparison in its `where`.
 - **Rejected option.** Not ordering the sequences of two topics under `ordering` either. One service that sends one counter on two topics is a common correct design.
-- **Left.** A counter whose row is deleted and inserted again is not tested. Nor is a counter of the model beside a sender outside it, which the assumption
+- **Left.** No test here looks for a counter whose row is deleted and inserted again, although the one such model that was tried is not proven. Nor for a counter of the model beside a sender outside it, which the assumption
   `increasing-sequence` covers.
 - **Test.** `tests/bugs/dependencies/separate_counters`, and the models beside `skipped_increment_bug.yaml`.

@@ -18,10 +18,14 @@ _ORDER_OPERATORS = ("<", "<=", ">", ">=")
 
 @dataclass
 class _Growth:
-    """A column starts within one of `starts`. Each of `steps` is what one input can add to it."""
+    """A column starts within one of `starts`. Each of `steps` is what one input can add to it.
+
+    One input can move it by any amount in each of `free_directions`, which are 1 or -1.
+    """
 
     starts: list[tuple[int, int]] = field(default_factory=list)
     steps: list[tuple[int, str]] = field(default_factory=list)
+    free_directions: set[int] = field(default_factory=set)
 
 
 def plan_increments(slice_: Slice, column: Column, value: int) -> Plan:
@@ -37,9 +41,11 @@ def plan_increments(slice_: Slice, column: Column, value: int) -> Plan:
         columns += [source for source in dict.fromkeys(sources) if source not in columns]
     if not (growth.starts and growth.steps):
         return Plan()
-    distance = min(max(low - value, value - high, 0) for low, high in growth.starts)
+    offset = min((value - max(low, min(value, high)) for low, high in growth.starts), key=abs)
+    if (1 if offset > 0 else -1) in growth.free_directions:
+        return Plan()
     amount, name = max(growth.steps)
-    return Plan({name: math.ceil(distance / amount)})
+    return Plan({name: math.ceil(abs(offset) / amount)})
 
 
 def _add_column(slice_: Slice, column: Column, growth: _Growth) -> list[Column] | None:
@@ -70,7 +76,10 @@ def _add_column(slice_: Slice, column: Column, growth: _Growth) -> list[Column] 
             elif field_range := _get_range(operation.input.fields[node.name]):
                 ranges.append(field_range)
             elif not _has_tested_limit(flow, node):
-                return None
+                if not (direction := _find_direction(operation, flow.resolve_binding(value), node)):
+                    return None
+                growth.free_directions.add(direction)
+                is_computed = False
             elif not is_computed:
                 growth.starts.append((0, 0))
         if is_computed:
@@ -87,6 +96,16 @@ def _iter_stored_values(slice_: Slice, column: Column) -> Iterator[tuple[Operati
             if isinstance(step, Write) and step.table == column.table:
                 for row in (step.values if isinstance(step, Insert) else {}, get_updates(step)):
                     yield from ((operation, v) for name, v in row.items() if name == column.name)
+
+
+def _find_direction(operation: Operation, value: Expression, addend: InputField) -> int:
+    """Return the only direction in which `addend` can move `value`, or 0 if that is unknown."""
+    minimum = operation.input.fields[addend.name].minimum
+    if minimum is None or minimum < 0 or not isinstance(value, Binary):
+        return 0
+    if value.operator == "+" and addend in (value.left, value.right):
+        return 1
+    return -1 if value.operator == "-" and value.right == addend else 0
 
 
 def _get_range(type_: FieldType) -> tuple[int, int] | None:
