@@ -99,6 +99,7 @@ beside an entry holds its experiment or its losing design.
 - [Retiring the lints](retiring-lints.md)
 - [A rewrite that kept a fault turned it into a proof](rewrites-of-faulty-models.md)
 - [What the fixes of wrong proofs cost](cost-of-the-fixes.md)
+- [Another spelling of a statement hid faults](folded-statements.md)
 
 ## Reports, the gate and projects
 
