@@ -98,3 +98,6 @@ The first forms lost one fact of the declared topic: if the identity omits the t
 handler with an inbox or an audit row by `event_id` became unknown, as two types could share that row. The one test model with a shared inbox was not affected,
 and the rewrites put the type into the identity. A probe by hand found it. The message of each type now keeps its `identity_scope`,
 and the domains of the searches separate the identities within one (`types_share_inbox_fix`).
+
+Comparing the jobs of a selector by column also split `buy_shipping_label_fix`, whose branches only store the field's value, and left it unknown at a bound.
+Such a step is one case of `set: {column: input.field}`, so beside a shared step of its table it counts as shared.

@@ -29,7 +29,7 @@ def find_selector(operation: Operation, flow: DataFlow) -> Selector | None:
         if (field := InputField(name)) in flow.tested_expressions and name.isidentifier():
             values = _list_values(flow, field, field_type)
             paths = [collect_reached_steps(flow, {field: value}) for value in values]
-            if (job_count := _count_separate_jobs(flow, paths)) > 1:
+            if (job_count := _count_separate_jobs(flow, paths, values)) > 1:
                 candidates.append((-job_count, Selector(name, values)))
     return min(candidates)[1] if candidates else None
 
@@ -39,15 +39,35 @@ def _collect_targets(step: Step) -> set[_Target]:
     return {(get_step_target(step), column) for column in columns}
 
 
-def _count_separate_jobs(flow: DataFlow, paths: list[set[int]]) -> int:
+def _stores_selector(step: Step, values: tuple[str | bool, ...]) -> bool:
+    """Tell whether `step` spells one case of `set: {column: input.selector}`."""
+    return isinstance(step, Update) and all(
+        isinstance(each, Constant) and each.value in values for each in step.assignments.values()
+    )
+
+
+def _count_separate_jobs(
+    flow: DataFlow, paths: list[set[int]], values: tuple[str | bool, ...]
+) -> int:
     """`paths` has the reached step indexes for each value. Return 0 for variants of one job.
 
     Jobs that share a step are separate if their own steps meet on a target, and no shared step has
-    the target of an own step. Otherwise the shared step would conflict with itself.
+    the target of an own step. Otherwise the shared step would conflict with itself. A step that
+    only stores the selector in a table of a shared step is part of that step.
     """
     work = {step.index: _collect_targets(step) for step in flow.steps if is_marked_as_work(step)}
     jobs = {frozenset(work.keys() & path) for path in paths}
     shared = {index for first, second in combinations(jobs, 2) for index in first & second}
+    tables = {table for index in shared for table, _ in work[index]}
+    shared |= {
+        step.index
+        for step in flow.steps
+        if step.index in work
+        and get_step_target(step) in tables
+        and _stores_selector(
+            step, tuple(v for v, p in zip(values, paths, strict=True) if step.index in p)
+        )
+    }
     own = [{t for index in job - shared for t in work[index]} for job in jobs if job - shared]
     can_conflict = any(first & second for first, second in combinations(own, 2))
     is_mixed = any(work[index] & each for index in shared for each in own)
