@@ -101,3 +101,4 @@ and the domains of the searches separate the identities within one (`types_share
 
 Comparing the jobs of a selector by column also split `buy_shipping_label_fix`, whose branches only store the field's value, and left it unknown at a bound.
 Such a step is one case of `set: {column: input.field}`, so beside a shared step of its table it counts as shared.
+A timestamp that every update sets then hid the race of two jobs again, as the rewrite `add_columns` showed. A shared column that no `if` tests is now no target. That selects no further handler of the company or the tests.

@@ -53,7 +53,8 @@ def _count_separate_jobs(
 
     Jobs that share a step are separate if their own steps meet on a target, and no shared step has
     the target of an own step. Otherwise the shared step would conflict with itself. A step that
-    only stores the selector in a table of a shared step is part of that step.
+    only stores the selector in a table of a shared step is part of that step. A column that a
+    shared step sets and no `if` tests, such as a timestamp, is no target.
     """
     work = {step.index: _collect_targets(step) for step in flow.steps if is_marked_as_work(step)}
     jobs = {frozenset(work.keys() & path) for path in paths}
@@ -68,7 +69,9 @@ def _count_separate_jobs(
             step, tuple(v for v, p in zip(values, paths, strict=True) if step.index in p)
         )
     }
-    own = [{t for index in job - shared for t in work[index]} for job in jobs if job - shared]
+    tested = {"", *(getattr(e, "member", getattr(e, "name", "")) for e in flow.tested_expressions)}
+    stamps = {t for index in shared for t in work[index] if t[1] not in tested}
+    own = [{t for i in job - shared for t in work[i]} - stamps for job in jobs if job - shared]
     can_conflict = any(first & second for first, second in combinations(own, 2))
     is_mixed = any(work[index] & each for index in shared for each in own)
     return len(own) if not shared or (can_conflict and not is_mixed) else 0

@@ -1,6 +1,5 @@
 # A cancellation between the charge and its update leaves a cancelled order charged.
 # expect shop.handle/race_freedom: not_proven
-# expected failure: jobs that share a write to a column of their own steps are not checked as separate handlers
 topics:
   commands: {fields: {order_id: string, kind: [pay, cancel]}, identity: [order_id, kind]}
 externals: {psp: {idempotency: by_key, once_per: order_id}}
