@@ -84,7 +84,9 @@ def _find_forwarding_call(model: Model, profile: ServiceProfile, name: str) -> C
     footprint = profile.footprints[name]
     if len(footprint.callees) != 1 or footprint.accessed_tables:
         return None
-    work = [step for step in footprint.steps if can_do_work(step, model.externals)]
+    # A `let` can name a field that the call passes on.
+    profile = profile.get_normal_profile()
+    work = [step for step in profile.footprints[name].steps if can_do_work(step, model.externals)]
     if len(work) != 1 or not isinstance(call := work[0], Call) or not call.calls_operation:
         return None
     callee = model.get_operation(call.target)
