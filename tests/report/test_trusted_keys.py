@@ -10,7 +10,7 @@ from retrycheck.report.comparison.policy import compare_under_policy
 from retrycheck.report.excerpts import open_excerpts
 from retrycheck.report.settings import ViewSettings
 from retrycheck.schema.policy import Approval, Policy, RunPolicy
-from tests.differential.test_company_reports import render_files
+from tests.support.runs import render_model
 
 BILLING = """
 externals:
@@ -55,8 +55,10 @@ INDEXED = GENERATED_KEY.replace("{key: id,", "{key: id, unique_indexes: {by_orde
 
 def open_reports(base_text, text):
     loader, pipeline = ModelLoader(), Pipeline()
-    base = render_files({"model.yaml": base_text.encode()}, loader, pipeline, is_base=True)
-    return open_excerpts([base, render_files({"model.yaml": text.encode()}, loader, pipeline)])
+    base_model = loader.load({"model.yaml": base_text.encode()}, True)
+    base = render_model(base_model, pipeline=pipeline, is_base=True)
+    report = render_model(loader.load({"model.yaml": text.encode()}), pipeline=pipeline)
+    return open_excerpts([base, report])
 
 
 def list_changes(comparison):
