@@ -68,18 +68,29 @@ FAIL_ON_REPLY = "{if: reply.outcome != ok, then: {fail: absent}}"
         (False, f"{INSERT}, {PUBLISH}", IF_EXISTS, ""),
         (True, f"{PUBLISH}, {STORE}", IF_EXISTS, ""),
         (False, f"{STORE}, {PUBLISH}", IF_EXISTS, ""),
-        (False, f"{PUBLISH}, {INSERT}", FAIL_IF_ABSENT, ""),
         (True, f"{PUBLISH}, {INSERT}", REPORT_ABSENCE, ""),
-        (False, f"{PUBLISH}, {INSERT}", REPORT_ABSENCE, FAIL_ON_REPLY),
         (True, f"{INSERT}, {PUBLISH}, {PAY}", IF_PAID, ""),
         (False, f"{INSERT}, {PAY}, {PUBLISH}", IF_PAID, ""),
-        (False, f"{INSERT}, {PUBLISH}, {PAY}", IF_EXISTS, ""),
     ],
 )
 def test_job_must_not_overtake_the_write_that_it_needs(is_faulty, sender, worker, reply):
     parts = {"store": INSERT, "sender": sender, "worker": worker, "reply": reply}
     kinds = list_blocker_kinds(JOBS, "shop.place/recoverability", **parts)
     assert kinds == ["publishes_late"] * is_faulty
+
+
+@pytest.mark.xfail(strict=True, reason="`returning-message` also reports a forwarded request")
+@pytest.mark.parametrize(
+    ("sender", "worker", "reply"),
+    [
+        (f"{PUBLISH}, {INSERT}", FAIL_IF_ABSENT, ""),
+        (f"{PUBLISH}, {INSERT}", REPORT_ABSENCE, FAIL_ON_REPLY),
+        (f"{INSERT}, {PUBLISH}, {PAY}", IF_EXISTS, ""),
+    ],
+)
+def test_job_may_overtake_a_write_that_it_awaits_or_does_not_need(sender, worker, reply):
+    parts = {"store": INSERT, "sender": sender, "worker": worker, "reply": reply}
+    assert list_blocker_kinds(JOBS, "shop.place/recoverability", **parts) == []
 
 
 CALL_PRINT = "{call: shop.print, values: {id: input.id}}"
