@@ -554,6 +554,7 @@ beside an entry holds its experiment or its losing design.
 - [The bodies of refused submissions stayed in memory](bug-refused-bodies-stay-in-memory.md)
 - [A closed rejection was reported again](bug-rejection-finding-crashes.md)
 - [A scenario of the promise checker starves in its own load](bug-scenario-starves-in-load.md)
+- [A server without heartbeats claimed its lost run again](bug-server-without-heartbeats-claimed-runs.md)
 - [The cold load of the only planner blocked small runs](bug-single-planner-blocks-small-runs.md)
 - [A slow clock reordered publications](bug-slow-clock-reordered-publications.md)
 - [A model of 30 lines with a poller got no answer](bug-small-models-without-answer.md)

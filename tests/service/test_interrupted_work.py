@@ -168,3 +168,19 @@ def test_server_without_heartbeats_releases_its_workers(sqlite_deployment, tmp_p
     wait_until(lambda: get_metric(peer.url, "retrycheck_takeovers_total") == 1)
     wait_until(lambda: get_metric(server.url, "retrycheck_active_runs") == 0, 30)
     wait_until(lambda: get_metric(server.url, "retrycheck_pool_busy_workers") == 0, 30)
+
+
+def test_server_without_heartbeats_claims_no_run(sqlite_deployment, tmp_path):
+    marker, store_url = tmp_path / "cut", sqlite_deployment.store_url
+    server = sqlite_deployment.start_server(prelude=FAIL_HEARTBEATS.format(path=str(marker)))
+    sqlite_deployment.create_client(server).submit_run(create_unique_files(), deadline_seconds=3600)
+    wait_until(lambda: query_store(store_url, "SELECT state FROM runs") == "running")
+    marker.touch()
+    wait_until(lambda: get_metric(server.url, "retrycheck_store_available") == 0)
+    with contextlib.closing(sqlite3.connect(store_url.removeprefix("sqlite:"))) as connection:
+        connection.execute("UPDATE runs SET state = 'queued', owner = NULL")
+        connection.commit()
+    time.sleep(2)  # The server polls the queue every 0.1 s.
+    assert query_store(store_url, "SELECT fencing_token FROM runs") == 1
+    marker.unlink()
+    wait_until(lambda: query_store(store_url, "SELECT fencing_token FROM runs") == 2)
