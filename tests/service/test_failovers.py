@@ -8,6 +8,7 @@ import pytest
 
 from tests.service.test_lost_commits import AsynchronousPair, wait_for_refused_start
 from tests.support.acknowledged_writes import (
+    RUN,
     AcknowledgedWrites,
     call_until_available,
     create_model,
@@ -100,11 +101,20 @@ def test_server_does_not_return_to_a_former_primary(pair, is_restarted):
     finally:
         pair.primary.start() if is_restarted else signal_process_tree(pid, signal.SIGCONT)
     pair.standby.kill()
-    wait_for_loss(pair.servers[0], writes.token, next(iter(writes.reports)))
+    api, finished_id = Api(pair.servers[0].url, writes.token), next(iter(writes.reports))
+
+    def is_run_refused():
+        """The server answers for a finished run from its memory, until that has expired."""
+        assert api.call("GET", "/v1/runs")[0] == 503
+        status, _ = api.call("GET", RUN, run_id=finished_id)
+        assert status in (200, 503)
+        return status == 503
+
+    wait_until(is_run_refused)
+    wait_for_loss(pair.servers[0], writes.token, finished_id)
     pair.standby.start()
     for server in pair.servers:
         writes.verify_writes(server)
-    api = Api(pair.servers[0].url, writes.token)
     body = {"files": {"a.yaml": create_model()}}
     run_id = call_until_available(api.call, "POST", "/v1/runs", body)[1]["id"]
     sql = f"SELECT count(*) FROM runs WHERE id = '{run_id}'"
