@@ -7,7 +7,12 @@ import sys
 
 from benchmarks import pull_requests
 
-SHAPE_OPTIONS = {"ordinary": [], "flows": ["--flows"], "tangled": ["--tangled"]}
+SHAPE_OPTIONS = {
+    "ordinary": [],
+    "flows": ["--flows"],
+    "tangled": ["--tangled"],
+    "costly": ["--flows", "--costly"],
+}
 
 
 def main() -> int:

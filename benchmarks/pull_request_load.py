@@ -4,23 +4,43 @@ import argparse
 import itertools
 import random
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from benchmarks.company import EDIT_KINDS, Company, Edit, generate_company, iter_edits
+from benchmarks.company import EDIT_KINDS, Company, Edit, generate_company
+from benchmarks.edit_sources import (
+    EditSource,
+    add_costly_designs,
+    create_generated_source,
+    read_source,
+)
 
 SCHEDULED_PHASES = ("load", "failure", "hot_search")
 PHASES = [
     kind + suffix for suffix in ("", ":text") for kind in (*SCHEDULED_PHASES, "busiest_topic")
 ]
+# The time from the start of a pull request to its merge, whether or not its run has ended.
+MERGE_DELAY_SECONDS = 5
 
 
 @dataclass(frozen=True)
 class PlannedRun:
-    """A run without `start_offset_seconds` starts when the previous one has ended."""
+    """A run without `start_offset_seconds` starts when the previous one has ended.
+
+    Its base has the first `merge_count` merges of its phase, and so has `edit`.
+    """
 
     name: str
     edit: Edit
     start_offset_seconds: float | None = None
+    merge_count: int = 0
+
+
+@dataclass(frozen=True)
+class Merge:
+    """`edit` holds the main branch after this merge and all earlier ones of its phase."""
+
+    offset_seconds: float
+    edit: Edit
 
 
 @dataclass(frozen=True)
@@ -31,6 +51,7 @@ class PlannedPhase:
     kind: str
     runs: list[PlannedRun]
     format_name: str = "json"
+    merges: list[Merge] = field(default_factory=list)
 
 
 def add_company_arguments(parser: argparse.ArgumentParser) -> None:
@@ -73,20 +94,61 @@ def iter_empty_phases(names: list[str]) -> Iterator[PlannedPhase]:
         yield PlannedPhase(f"{name}{number}", kind, [], format_name or "json")
 
 
-def plan_phases(company: Company, arguments: argparse.Namespace) -> list[PlannedPhase]:
+def create_edit_source(arguments: argparse.Namespace) -> EditSource:
+    if arguments.workload:
+        return read_source(arguments.workload)
+    weights = {kind: EDIT_KINDS[kind] for kind in arguments.kinds}
+    source = create_generated_source(create_company(arguments), arguments.seed, weights)
+    return (
+        add_costly_designs(source, arguments.seed, arguments.scale) if arguments.costly else source
+    )
+
+
+def rebase_edit(edit: Edit, main: Edit) -> Edit:
+    """Return `edit` with the changes of `main`, which has changed none of its files."""
+
+    def is_edited(obligation_id: str) -> bool:
+        return obligation_id.partition(".")[0] in edit.services
+
+    bugs = {key: bug for key, bug in main.seeded_bugs.items() if not is_edited(key)}
+    bugs |= {key: bug for key, bug in edit.seeded_bugs.items() if is_edited(key)}
+    return Edit(edit.kind, main.changed_files | edit.changed_files, bugs, edit.services)
+
+
+def plan_run(
+    phase: PlannedPhase, name: str, edit: Edit, offset: float, is_merged: bool
+) -> PlannedRun:
+    """Base `edit` on the last merge that it does not conflict with, and plan its own merge.
+
+    An edit of a topic can conflict without a common file, so it keeps the first base.
+    """
+    if "topic" in edit.kind or not edit.services:
+        return PlannedRun(name, edit, offset)
+    merges = [m for m in phase.merges if m.edit.changed_files.keys().isdisjoint(edit.changed_files)]
+    if is_merged and len(merges) == len(phase.merges):
+        main = rebase_edit(edit, merges[-1].edit) if merges else edit
+        phase.merges.append(Merge(offset + MERGE_DELAY_SECONDS, main))
+    merges = [merge for merge in merges if merge.offset_seconds <= offset]
+    return PlannedRun(
+        name, rebase_edit(edit, merges[-1].edit) if merges else edit, offset, len(merges)
+    )
+
+
+def plan_phases(source: EditSource, arguments: argparse.Namespace) -> list[PlannedPhase]:
     """Return this shard's part of each phase. Only a revert repeats the content of another run."""
     phases = list(iter_empty_phases(arguments.phases))
-    rng, weights = random.Random(arguments.seed), {k: EDIT_KINDS[k] for k in arguments.kinds}
-    edits = iter_edits(company, arguments.seed, weights)
+    rng, merge_rng = random.Random(arguments.seed), random.Random(f"merges/{arguments.seed}")
     submitted_files = []
     for phase in (phase for phase in phases if phase.kind in SCHEDULED_PHASES):
-        schedule = zip(generate_schedule(arguments, rng), edits, strict=False)
-        for index, (offset, edit) in enumerate(schedule):
+        for index, offset in enumerate(generate_schedule(arguments, rng)):
+            if (edit := next(source.edits, None)) is None:
+                raise ValueError(f"the workload has too few edits for the phase {phase.name}")
             submitted_files.append(edit.changed_files)
+            is_merged = merge_rng.random() < arguments.merged_share
+            run = plan_run(phase, f"{phase.name}-{index}", edit, offset, is_merged)
             if index % arguments.shard_count == arguments.shard_index:
-                phase.runs.append(PlannedRun(f"{phase.name}-{index}", edit, offset))
-    topic_edits = iter_edits(company, arguments.seed, {"busiest_topic": 1})
-    new_topic_edits = (edit for edit in topic_edits if edit.changed_files not in submitted_files)
+                phase.runs.append(run)
+    new_topic_edits = (e for e in source.topic_edits if e.changed_files not in submitted_files)
     for phase in phases:
         if phase.kind == "busiest_topic" and arguments.shard_index == 0:
             for index, edit in enumerate(itertools.islice(new_topic_edits, arguments.topic_edits)):

@@ -33,10 +33,11 @@ from benchmarks.local_cluster import RETRYCHECK_COMMAND, LocalCluster, start_clu
 from benchmarks.process_samples import record_samples
 from benchmarks.pull_request_load import (
     PHASES,
+    Merge,
     PlannedPhase,
     PlannedRun,
     add_company_arguments,
-    create_company,
+    create_edit_source,
     plan_phases,
 )
 from benchmarks.pull_request_results import Phase, Run, format_kinds, report_results
@@ -51,8 +52,6 @@ from retrycheck.client.transport import Transport
 
 HOT_MODEL_PATH = Path(__file__).with_name("hot_operation.yaml")
 HOT_SEARCH_OPTIONS = ("--no-wait", "--no-cache", "--no-rules", "--no-reductions")
-# The later phases need a complete base, however long that takes.
-EMPTY_CACHE_OPTIONS = ("--deadline", "3600")
 REPORT_READER_COUNT = min(os.cpu_count() or 1, 16)
 # Shards other than the first submit the base this long before the first phase.
 BASE_SUBMISSION_LEAD_SECONDS = 20
@@ -68,6 +67,10 @@ def parse_arguments(options: Sequence[str] | None) -> argparse.Namespace:
     add("--phases", nargs="+", choices=PHASES, default=["load:text"], help="in order, with repeats")
     add("--seed", type=int, default=1, help="of the company, the edits and the schedule")
     add_company_arguments(parser)
+    add("--costly", action="store_true", help="add sagas of pollers, and shapes on busy topics")
+    add("--workload", type=Path, metavar="DIRECTORY", help="read the company and its edits")
+    add("--merged-share", type=float, default=0.15, help="the edits that become a later base")
+    add("--base-deadline", type=float, metavar="SECONDS", help="of the run on the empty cache")
     add("--duration", type=float, default=60, help="seconds of a phase during which runs start")
     add("--rate", type=float, default=2, help="runs per second outside bursts")
     add("--burst-rate", type=float, default=10, help="runs per second in a burst")
@@ -150,6 +153,7 @@ class Benchmark:
         self._arguments, self._directory = arguments, directory
         self._checkouts, self._cluster = checkouts, cluster
         self._base_options: list[str] = []
+        self._merge_tasks: list[asyncio.Task[str]] = []
         self._base_report_path = directory / "base.json"
         self._sample: list[tuple[PlannedRun, Run]] = []
 
@@ -215,11 +219,20 @@ class Benchmark:
         if phase.runs[0].start_offset_seconds is None:
             first = await self._submit_run(phase.runs[0], phase, start_time)
             return [first] + [await self._submit_run(r, phase, time.time()) for r in phase.runs[1:]]
+        self._merge_tasks = [
+            asyncio.create_task(self._submit_merge(merge, start_time))
+            for merge in phase.merges[: max(run.merge_count for run in phase.runs)]
+        ]
         runs = asyncio.gather(*(self._submit_run(run, phase, start_time) for run in phase.runs))
         if phase.kind == "failure" and self._cluster:
             await asyncio.sleep(self._arguments.burst_period / 2)
             self._cluster.kill_nodes(self._arguments.kill, random.Random(self._arguments.seed))
         return await runs
+
+    async def _submit_merge(self, merge: Merge, phase_start_time: float) -> str:
+        await asyncio.sleep(phase_start_time + merge.offset_seconds - time.time())
+        async with self._checkouts.open_checkout(merge.edit.changed_files) as path:
+            return await asyncio.to_thread(run_client_command, "submit", str(path), "--no-wait")
 
     async def _submit_run(
         self, planned: PlannedRun, phase: PlannedPhase, phase_start_time: float
@@ -232,9 +245,13 @@ class Benchmark:
         async with self._checkouts.open_checkout(planned.edit.changed_files) as path:
             run.launch_time, start_time = time.time(), time.monotonic()
             run.launch_delay_seconds = run.launch_time - scheduled_time
+            options = self._base_options
+            if planned.merge_count:
+                options = ["--base", await self._merge_tasks[planned.merge_count - 1]]
+            if phase.kind == "empty_cache" and self._arguments.base_deadline:
+                options = ["--deadline", str(self._arguments.base_deadline)]
             process = await asyncio.create_subprocess_exec(
-                *(*RETRYCHECK_COMMAND, "submit", str(path), *self._base_options),
-                *(EMPTY_CACHE_OPTIONS if phase.kind == "empty_cache" else ()),
+                *(*RETRYCHECK_COMMAND, "submit", str(path), *options),
                 *("--format", phase.format_name, "--output", str(report_path)),
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.PIPE,
@@ -269,10 +286,10 @@ class Benchmark:
 
 
 def run_benchmark(arguments: argparse.Namespace, directory: Path) -> list[Phase]:
-    company = create_company(arguments)
-    planned_phases = plan_phases(company, arguments)
+    source = create_edit_source(arguments)
+    planned_phases = plan_phases(source, arguments)
     burst_run_count = arguments.burst_rate * arguments.burst_duration / arguments.shard_count
-    checkouts = CheckoutPool(company.files, directory, math.ceil(burst_run_count))
+    checkouts = CheckoutPool(source.files, directory, math.ceil(burst_run_count))
     start_times = arguments.start_times or [None] * (1 + len(planned_phases))
     os.environ["RETRYCHECK_CACHE_DIR"] = str(directory / "cache")
     with ExitStack() as stack:
@@ -284,7 +301,7 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> list[Phase]
             cluster = stack.enter_context(start_cluster(directory, options))
             os.environ.update(cluster.get_client_environment())
         benchmark = Benchmark(arguments, directory, checkouts, cluster)
-        base = PlannedRun("empty_cache-0", Edit("base", {}, company.seeded_bugs))
+        base = PlannedRun("empty_cache-0", Edit("base", {}, source.seeded_bugs))
         if arguments.shard_index == 0:
             benchmark.run_phase(PlannedPhase("empty_cache", "empty_cache", [base]), start_times[0])
             if benchmark.phases[0].runs[0].errors:

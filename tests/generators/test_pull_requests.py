@@ -5,10 +5,12 @@ from argparse import Namespace
 
 from benchmarks.checkouts import CheckoutPool
 from benchmarks.company import EDIT_KINDS, generate_company
+from benchmarks.edit_sources import add_costly_designs, create_generated_source
 from benchmarks.pull_request_load import generate_schedule, plan_phases
 from benchmarks.pull_request_results import Phase, Run, merge_phases, report_results, summarize_runs
 from benchmarks.pull_request_verdicts import check_seeded_bugs
 from retrycheck.files import read_model_files
+from retrycheck.model.loader import ModelLoader
 
 
 def test_schedule_has_both_rates():
@@ -22,18 +24,36 @@ def test_schedule_has_both_rates():
 def test_shards_partition_the_runs_and_only_reverts_repeat_content():
     company = generate_company(seed=1, scale=0.02)
     options = {"rate": 2, "burst_rate": 10, "burst_duration": 1, "burst_period": 8, "duration": 8}
-    options |= {"seed": 1, "kinds": EDIT_KINDS, "topic_edits": 2}
+    options |= {"seed": 1, "kinds": EDIT_KINDS, "topic_edits": 2, "merged_share": 0}
     options |= {"phases": ["load", "busiest_topic", "load"]}
 
     def plan_runs(shard_index, shard_count):
         arguments = Namespace(shard_index=shard_index, shard_count=shard_count, **options)
-        return [run for phase in plan_phases(company, arguments) for run in phase.runs]
+        source = create_generated_source(company, 1, EDIT_KINDS)
+        return [run for phase in plan_phases(source, arguments) for run in phase.runs]
 
     runs, sharded_runs = plan_runs(0, 1), [run for i in range(3) for run in plan_runs(i, 3)]
     assert sorted(sharded_runs, key=lambda run: run.name) == sorted(runs, key=lambda run: run.name)
     assert {run.name.split("-")[0] for run in runs} == {"load1", "busiest_topic", "load2"}
     contents = [repr(run.edit.changed_files) for run in runs if run.edit.kind != "revert"]
     assert len(set(contents)) == len(contents)
+
+
+def test_run_differs_from_its_merged_base_only_by_its_own_valid_edit():
+    source = create_generated_source(generate_company(seed=1, scale=0.05), 1, EDIT_KINDS)
+    source = add_costly_designs(source, seed=1, scale=0.05)
+    options = {"rate": 2, "burst_rate": 2, "burst_duration": 1, "burst_period": 8, "duration": 20}
+    options |= {"seed": 1, "merged_share": 0.5, "shard_index": 0, "shard_count": 1}
+    (phase,) = plan_phases(source, Namespace(phases=["load"], **options))
+    loader = ModelLoader()
+    rebased_runs = [run for run in phase.runs if run.merge_count]
+    assert len({run.merge_count for run in rebased_runs}) > 3
+    assert any(run.edit.kind.startswith("costly") for run in rebased_runs)
+    for run in rebased_runs:
+        merge = phase.merges[run.merge_count - 1]
+        assert merge.offset_seconds <= run.start_offset_seconds
+        assert merge.edit.changed_files.items() < run.edit.changed_files.items()
+        assert loader.load(source.files | run.edit.changed_files).model.services
 
 
 def test_checkouts_have_only_their_own_edit_and_leave_the_base_unchanged(tmp_path):
