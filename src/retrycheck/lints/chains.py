@@ -1,7 +1,7 @@
 """Follows one input through the subscribers, pollers and callees that act on it later."""
 
 import functools
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import (
@@ -50,6 +50,10 @@ class Term(NamedTuple):
 
 
 _UNKNOWN = Term(None, frozenset())
+# It returns some subscribers of a topic, in the order of their names.
+SubscriberFilter = Callable[[str], list[str]]
+# The operations to list, or all, or all but the subscribers that a filter omits.
+_Receivers = frozenset[str] | SubscriberFilter | None
 _Rows = Mapping[tuple[str, tuple[Term, ...]], Mapping[str, Term]]
 
 
@@ -256,14 +260,19 @@ class Chains:
         return get_service_name(name) in services or bool(self.list_reporters(name))
 
     def list_invocations(
-        self, first: Invocation, steps: Iterable[Step], followed: frozenset[str], has_leaves: bool
+        self,
+        first: Invocation,
+        steps: Iterable[Step],
+        followed: frozenset[str],
+        has_leaves: bool | SubscriberFilter,
     ) -> list[Invocation]:
         """Return the invocations to which `steps` of `first` lead, through those of `followed`.
 
         With `has_leaves`, their other receivers are invocations too, also behind a forwarder. Paths
-        that send different literals to one operation, such as kinds of event, stay apart.
+        that send different literals to one operation, such as kinds of event, stay apart. A filter
+        selects the subscribers among those leaves.
         """
-        names = None if has_leaves else followed
+        names = has_leaves if callable(has_leaves) else None if has_leaves else followed
         invocations: dict[object, Invocation] = {}
         queue = [(first, steps := list(steps))]
         for source, source_steps in queue:
@@ -290,7 +299,7 @@ class Chains:
                         continue
                     invocations[key] = invocation
                     is_followed = invocation.name in followed or (
-                        has_leaves and _is_forwarder(invocation)
+                        has_leaves and is_forwarder(invocation)
                     )
                     if is_followed and invocation.name != first.name and not invocation.is_optional:
                         sends = self._list_handoffs(invocation.name, names)
@@ -343,14 +352,14 @@ class Chains:
             for poller, fields, _ in self._iter_receivers(first, step, False, None):
                 yield Channel(poller, is_topic=False), fields
 
-    def _find_handoffs(self, name: str, names: frozenset[str] | None) -> list[Step]:
+    def _find_handoffs(self, name: str, names: _Receivers) -> list[Step]:
         """Return the steps of the operation `name` that feed one of `names`, or any operation."""
         invocation = self.get_first_invocation(name)
         steps = filter(is_handoff, invocation.analysis.flow.steps)
         return [step for step in steps if any(self._iter_receivers(invocation, step, False, names))]
 
     def _iter_successors(
-        self, source: Invocation, step: Step, is_first: bool, names: frozenset[str] | None
+        self, source: Invocation, step: Step, is_first: bool, names: _Receivers
     ) -> Iterator[Invocation]:
         """Yield the invocations that `step` feeds, without their `rows`."""
         receivers = list(self._iter_receivers(source, step, is_first, names))
@@ -395,7 +404,7 @@ class Chains:
         return {column: source.resolve_term(value) for column, value in values}
 
     def _iter_receivers(
-        self, source: Invocation, step: Step, is_first: bool, names: frozenset[str] | None
+        self, source: Invocation, step: Step, is_first: bool, names: _Receivers
     ) -> Iterator[tuple[str, dict[str, Term], bool]]:
         """Yield each of `names`, or any, that `step` feeds, with its fields and `is_optional`."""
         if is_send(step):
@@ -405,7 +414,7 @@ class Chains:
         elif isinstance(step, Insert | Update):
             profile = self.relations.profiles[get_service_name(source.name)]
             for name in profile.footprints:
-                if name == source.name or not (names is None or name in names):
+                if name == source.name or (isinstance(names, frozenset) and name not in names):
                     continue
                 if step.table not in profile.footprints[name].accessed_tables:
                     continue
@@ -418,11 +427,15 @@ class Chains:
                         pairs = zip(read.key, map(source.resolve_term, step.key), strict=True)
                         yield name, {p.name: t for p, t in pairs if isinstance(p, InputField)}, True
 
-    def _list_recipients(self, send: Publish | Call, names: frozenset[str] | None) -> list[str]:
+    def _list_recipients(self, send: Publish | Call, names: _Receivers) -> list[str]:
         if isinstance(send, Call):
-            return [send.target] if names is None or send.target in names else []
+            return (
+                [] if isinstance(names, frozenset) and send.target not in names else [send.target]
+            )
         if names is None:
             return sorted(self.relations.subscribers.get(send.topic, ()))
+        if callable(names):
+            return names(send.topic)
         return self._get_subscribers(names).get(send.topic, [])
 
     def _group_by_topic(self, names: frozenset[str]) -> dict[str | None, list[str]]:
@@ -445,7 +458,7 @@ def _select_term(terms: set[Term], preferred: Term) -> Term:
     return Term(value if isinstance(value, InputField) else None, origins)
 
 
-def _is_forwarder(invocation: Invocation) -> bool:
+def is_forwarder(invocation: Invocation) -> bool:
     return bool(
         invocation.analysis.operation.topic and list_relay_targets(invocation.analysis.flow)
     )

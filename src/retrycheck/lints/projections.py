@@ -7,7 +7,9 @@ A lock, a member, a version check, or one `snapshot` or `serializable` transacti
 `for_update` on a copy that may be absent does not, nor does a lock after a snapshot of MySQL.
 """
 
-from collections.abc import Iterator, Mapping
+import functools
+from collections import defaultdict
+from collections.abc import Hashable, Iterator, Mapping
 from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import (
@@ -20,7 +22,7 @@ from retrycheck.analysis.cell_accesses import (
 from retrycheck.analysis.data_flows import EXISTENCE, DataFlow, Use, is_marked_as_work
 from retrycheck.analysis.footprints import Footprint, get_key
 from retrycheck.analysis.locks import describe_lock
-from retrycheck.lints.chains import Chains, Invocation
+from retrycheck.lints.chains import Chains, Invocation, InvocationWrite, is_forwarder
 from retrycheck.model.declarations import External
 from retrycheck.model.expressions import Constant, Expression, InputField
 from retrycheck.model.steps import (
@@ -38,6 +40,9 @@ from retrycheck.model.steps import (
     get_step_target,
     iter_steps,
 )
+from retrycheck.relations.index import Relations
+from retrycheck.relations.views import derive_relation
+from retrycheck.schema.requirements import get_service_name
 
 
 class Projection(NamedTuple):
@@ -141,32 +146,93 @@ def iter_sent_projections(chains: Chains, name: str) -> Iterator[Projection]:
             for reader, cell in iter_sent_cells(analysis, publish, value)
             if cell.column and None not in cell.key and not _holds_row(analysis, publish, cell)
         ]
-        for invocation, fields in _iter_receivers(chains, first, publish) if sources else ():
-            for _, step, write, target in invocation.iter_writes():
-                for field, reader, cell in sources:
-                    if (
-                        fields.get(write.value) == field
-                        and not step.bookkeeping
-                        and _is_same_entity(cell, target)
-                        and not _has_version_guard(invocation.analysis, step, write, None)
-                    ):
-                        locks = frozenset(analysis.collect_locks(publish))
-                        yield Projection(
-                            reader, cell, publish, write._replace(cell=target, locks=locks)
-                        )
+        fields = sorted({field.name for field, _, _ in sources})
+        select = functools.partial(_select_subscribers, chains.relations, fields)
+        subscribers = (
+            chains.list_invocations(first, [publish], frozenset(), select) if fields else []
+        )
+        for stored, (_, _, write, target) in (
+            w for s in subscribers for w in _iter_stores(chains, s)
+        ):
+            for field, reader, cell in sources:
+                if stored == field and _is_same_entity(cell, target):
+                    locks = frozenset(analysis.collect_locks(publish))
+                    yield Projection(
+                        reader, cell, publish, write._replace(cell=target, locks=locks)
+                    )
 
 
-def _iter_receivers(
-    chains: Chains, first: Invocation, publish: Publish
-) -> Iterator[tuple[Invocation, dict[Expression | None, Expression]]]:
-    """Yield each subscriber and its callees, with the field of the message in each own field."""
-    for subscriber in chains.list_invocations(first, [publish], frozenset(), True):
-        analysis = subscriber.analysis
-        yield subscriber, {InputField(n): InputField(n) for n in analysis.operation.input.fields}
-        for call in analysis.flow.steps:
-            if isinstance(call, Call) and call.calls_operation and not call.bookkeeping:
-                for callee in chains.list_invocations(subscriber, [call], frozenset(), True):
-                    yield callee, {InputField(name): value for name, value in call.values.items()}
+def _iter_stores(
+    chains: Chains, subscriber: Invocation
+) -> Iterator[tuple[InputField, InvocationWrite]]:
+    """Yield each field that `subscriber` or a callee stores without a version, and that write."""
+    analysis = subscriber.analysis
+    fields = {name: InputField(name) for name in analysis.operation.input.fields}
+    receivers: list[tuple[Invocation, Mapping[str, Expression]]] = [(subscriber, fields)]
+    for call in analysis.flow.steps:
+        if isinstance(call, Call) and call.calls_operation and not call.bookkeeping:
+            callees = chains.list_invocations(subscriber, [call], frozenset(), True)
+            receivers += ((callee, call.values) for callee in callees)
+    for invocation, values in receivers:
+        for store in invocation.iter_writes():
+            _, step, write, _ = store
+            field = values.get(write.value.name) if isinstance(write.value, InputField) else None
+            if (
+                isinstance(field, InputField)
+                and not step.bookkeeping
+                and not _has_version_guard(invocation.analysis, step, write, None)
+            ):
+                yield field, store
+
+
+def _select_subscribers(relations: Relations, fields: list[str], topic: str) -> list[str]:
+    groups = _group_storing_subscribers(relations, topic)
+    return sorted({name for field in (None, *fields) for name in groups.get(field, ())})
+
+
+@derive_relation()
+def _classify_stores(
+    relations: Relations, name: str
+) -> Mapping[None, set[tuple[str | None, Hashable]]]:
+    """Return each field that the subscriber `name` stores, or `None` if it forwards, with a class.
+
+    The stores of one class have keys of one form, and no literal of a message can skip them. Only
+    inputs of their own service can write their tables. Any other store has the class `name`.
+    """
+    chains, profile = Chains(relations), relations.profiles[get_service_name(name)]
+    first = chains.get_first_invocation(name)
+    classes: set[tuple[str | None, Hashable]] = {(None, name)} if is_forwarder(first) else set()
+    for field, (invocation, step, _, cell) in _iter_stores(chains, first):
+        comparisons = invocation.get_condition(step).iter_comparisons()
+        is_plain = (
+            invocation is first
+            and None not in cell.key
+            and all(isinstance(part, Constant | InputField) for part in step.key)
+            and not any(type(subjects[0]) is InputField for subjects in comparisons if subjects)
+            and not any(
+                profile.footprints[w].is_request for w, _ in profile.table_writers[step.table]
+            )
+        )
+        key = tuple(part if isinstance(part, InputField) else None for part in cell.key)
+        classes.add((field.name, key if is_plain else name))
+    return {None: classes}
+
+
+@derive_relation(level=1)
+def _group_storing_subscribers(relations: Relations, topic: str) -> Mapping[str | None, set[str]]:
+    """Return by field the subscribers that stand for its stores, and by `None` the forwarders.
+
+    Two stores of one class give the same hazard, unless the input that changes the source also
+    writes one of them. It cannot write those of two services, so the first two stand for the rest.
+    """
+    groups, services = defaultdict[str | None, set[str]](set), defaultdict[Hashable, set[str]](set)
+    for name in sorted(relations.subscribers.get(topic, ())):
+        for field, store_class in _classify_stores(relations, name)[None]:
+            if len(known := services[field, store_class]) < 2:
+                known.add(get_service_name(name))
+            if get_service_name(name) in known:
+                groups[field].add(name)
+    return dict(groups)
 
 
 def iter_sent_cells(

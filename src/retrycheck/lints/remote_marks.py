@@ -1,7 +1,6 @@
 """Marks of work done that no slice shows to be shared or early."""
 
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from itertools import product
 
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.divergence import END_INDEX
@@ -11,7 +10,7 @@ from retrycheck.analysis.reachability import (
     collect_statuses,
     decide_condition,
 )
-from retrycheck.analysis.terms import Term, can_all_hold
+from retrycheck.analysis.terms import Term
 from retrycheck.lints.repeated_jobs import list_subscribers
 from retrycheck.model.expressions import (
     Binding,
@@ -38,6 +37,7 @@ from retrycheck.model.targets import get_qualified_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.routes import CalledStep, Route, RouteFinder
+from retrycheck.relations.shared_senders import SharedSenders
 from retrycheck.relations.skipped_work import can_do_work
 from retrycheck.relations.views import derive_relation
 from retrycheck.schema.requirements import get_service_name
@@ -57,6 +57,7 @@ class _RemoteMarks:
     def __init__(self, relations: Relations) -> None:
         self._relations = relations
         self._finder = RouteFinder(relations.profiles, relations.sending_services)
+        self._senders = SharedSenders(self._finder)
 
     def iter_hazards(self, name: str) -> Iterator[Hazard]:
         profile = self._finder.get_profile(name)
@@ -151,31 +152,18 @@ class _RemoteMarks:
         ]
         if not others or is_barrier(profile.footprints[name].steps, mark):
             return
-        routes = [route for route in self._list_routes(name, mark) if route.length]
-        for peer, step in others if routes else ():
-            if any(
-                (first.operation, first.key) == (second.operation, second.key)
-                and self._can_send_both(first, second)
-                for first, second in product(routes, self._list_routes(peer, step))
-            ):
-                flow = self._get_flow(name)
-                guarded = [
-                    each
-                    for each in _list_work(self._relations, name)
-                    if is_guarded_by(flow, each, mark.table)
-                ]
-                for work in self._select_unshared(guarded, peer):
-                    yield _create_shared_hazard(name, peer, mark.table, work)
+        flow, start = self._get_flow(name), self._create_start(name, mark)
+        work = _list_work(self._relations, name)
+        guarded = [step for step in work if is_guarded_by(flow, step, mark.table)]
+        for peer, step in others:
+            unshared = self._select_unshared(guarded, peer)
+            if unshared and self._senders.has_shared_sender(start, self._create_start(peer, step)):
+                yield from (_create_shared_hazard(name, peer, mark.table, s) for s in unshared)
+                # A further peer could only repeat the hazards of these.
+                guarded = [each for each in guarded if each not in unshared]
 
-    def _list_routes(self, name: str, mark: Insert) -> list[Route]:
-        key = self._finder.create_terms(name, mark.key)
-        return self._finder.list_routes(Route(name, mark.index, key))
-
-    def _can_send_both(self, first: Route, second: Route) -> bool:
-        flow = self._get_flow(first.operation)
-        sends = (flow.steps[route.step_index] for route in (first, second))
-        are_two_steps = first.step_index != second.step_index and flow.can_both_run(*sends)
-        return are_two_steps and can_all_hold(first.guards | second.guards)
+    def _create_start(self, name: str, mark: Insert) -> Route:
+        return Route(name, mark.index, self._finder.create_terms(name, mark.key))
 
 
 def _have_other_literals(first: Iterable[Expression], second: Iterable[Expression | None]) -> bool:

@@ -4,6 +4,8 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any, TypeVar, cast
 
 from retrycheck.analysis.footprints import Channel
+from retrycheck.analysis.republished_fields import Republication
+from retrycheck.graphs import iter_components
 from retrycheck.model.declarations import Message, Model, Service
 from retrycheck.model.linking.indexes import (
     find_changed_facts,
@@ -100,6 +102,11 @@ class ModelIndex:
             source_topics,
             lambda topic: self._summarize_sources(topic) if topic in model.topics else None,
         )
+        forwarded_topics = _update_values(
+            old.forwarded_topics,
+            changed["forwards"],
+            lambda topic: frozenset(_join_values(parts.forwards, topic)) or None,
+        )
         self.relations: Relations = Relations(
             bounds={None: model.bounds},
             externals=model.externals,
@@ -132,11 +139,8 @@ class ModelIndex:
                 changed["upstream_operations"],
                 lambda channel: _join_values(parts.upstream_operations, channel) or None,
             ),
-            forwarded_topics=_update_values(
-                old.forwarded_topics,
-                changed["forwards"],
-                lambda topic: frozenset(_join_values(parts.forwards, topic)) or None,
-            ),
+            forwarded_topics=forwarded_topics,
+            forwarding_cycles=_update_cycles(old, forwarded_topics),
             relays=_update_values(
                 old.relays, changed["relays"], lambda key: _join_values(parts.relays, key) or None
             ),
@@ -241,6 +245,19 @@ def list_replaced_keys(old: Mapping[Any, object], new: Mapping[Any, object]) -> 
     """Compare equal values by `repr` too, as equality would confuse `1` and `true`."""
     pairs = ((key, old.get(key), new.get(key)) for key in find_replaced_keys(old, new))
     return [key for key, before, after in pairs if before != after or repr(before) != repr(after)]
+
+
+def _update_cycles(
+    old: Relations, forwarded_topics: Mapping[str, frozenset[Republication]]
+) -> Mapping[str, tuple[str, ...]]:
+    if forwarded_topics is old.forwarded_topics:
+        return old.forwarding_cycles
+    graph = {topic: {hop.topic for hop in hops} for topic, hops in forwarded_topics.items()}
+    cycles = dict[str, tuple[str, ...]]()
+    for component in iter_components(graph, lambda topic: graph.get(topic, ())):
+        if len(component) > 1 or component[0] in graph.get(component[0], ()):
+            cycles |= dict.fromkeys(component, tuple(sorted(component)))
+    return _update_values(old.forwarding_cycles, {*old.forwarding_cycles, *cycles}, cycles.get)
 
 
 def _join_values(member: Mapping[_K, Mapping[str, Iterable[_V]]], key: _K) -> list[_V]:

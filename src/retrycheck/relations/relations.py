@@ -34,6 +34,7 @@ class Relations(NamedTuple):
     `shared_keys` is by external, and `compensating_services` by callee. `callees` has each
     operation that calls another. `calling_services` has, by external, those that send it a key.
     `forwarded_topics` has, by topic, the publishes of its subscribers that only inboxes guard.
+    `forwarding_cycles` maps each topic on a cycle of those to its sorted component.
     `null_tests` maps a topic without sources, and a field, to a subscriber that tests it.
     `relays` has, by topic, those downstream (`True`) or upstream of a forwarding subscriber.
     """
@@ -58,6 +59,7 @@ class Relations(NamedTuple):
     subscribers: Mapping[str, tuple[str, ...]]
     upstream_operations: Mapping[Channel, list[UpstreamOperation]]
     forwarded_topics: Mapping[str, frozenset[Republication]]
+    forwarding_cycles: Mapping[str, tuple[str, ...]]
     relays: Mapping[tuple[str, bool], list[str]]
     null_tests: Mapping[str, dict[str, str]]
     send_summaries: Mapping[Channel, list[SendSummary]]

@@ -168,12 +168,17 @@ def _find_upstream_flows(senders: Senders, flow: Flow) -> Mapping[None, frozense
 @derive_relation(level=5)
 def _map_upstream_flows(senders: Senders, first: Flow) -> Mapping[Channel, set[Flow]]:
     """Return those flows for any number of sends, by channel."""
-    pending, flows = [first], dict[Channel, set[Flow]]()
+    flows = dict[Channel, set[Flow]]()
+    for flow in collect_upstream_flows(senders, [first]):
+        flows.setdefault(flow.channel, set()).add(flow)
+    return flows
+
+
+def collect_upstream_flows(senders: Senders, firsts: Iterable[Flow]) -> set[Flow]:
+    pending, flows = list(firsts), set[Flow]()
     for flow in pending:
-        for upstream in _find_upstream_flows(senders, flow)[None]:
-            if upstream not in (known := flows.setdefault(upstream.channel, set())):
-                known.add(upstream)
-                pending.append(upstream)
+        pending += (added := _find_upstream_flows(senders, flow)[None] - flows)
+        flows |= added
     return flows
 
 
@@ -184,7 +189,7 @@ class RouteFinder:
         sending_services: Mapping[Channel, Collection[str]],
     ) -> None:
         self._profiles = profiles
-        self._senders = Senders(profiles, sending_services)
+        self.senders = Senders(profiles, sending_services)
         self._sends: dict[tuple[Channel, tuple[str, ...], str], list[Send]] = {}
         self._upstream_channels: dict[tuple[Channel, str], set[Channel]] = {}
 
@@ -207,7 +212,7 @@ class RouteFinder:
         if (visited := self._upstream_channels.get((channel, ignored))) is None:
             visited = self._upstream_channels[channel, ignored] = {channel}
             for current in (pending := [channel]):
-                for source, names in _group_senders(self._senders, current)[None].items():
+                for source, names in _group_senders(self.senders, current)[None].items():
                     if source not in visited and names != (ignored,):
                         visited.add(source)
                         pending.append(source)
@@ -215,9 +220,9 @@ class RouteFinder:
 
     def has_sender(self, operation: str) -> bool:
         if operation in self.get_profile(operation).pollers:
-            return _has_job_sender(self._senders, operation)[None]
+            return _has_job_sender(self.senders, operation)[None]
         channel = self.get_input_channel(operation)
-        return bool(_find_senders(self._senders, channel, ())["exists"])
+        return bool(_find_senders(self.senders, channel, ())["exists"])
 
     def _list_sends(
         self, channel: Channel, names: tuple[str, ...], service: str = ""
@@ -241,7 +246,7 @@ class RouteFinder:
         for name in (
             self._profiles[service].senders.get(channel, ())
             if service
-            else _find_senders(self._senders, channel, names)["names"]
+            else _find_senders(self.senders, channel, names)["names"]
         ):
             for send in filter(is_keyed, self.get_profile(name).footprints[name].sends[channel]):
                 yield self._create_send(name, send, send.values)
@@ -272,22 +277,33 @@ class RouteFinder:
 
         Beyond 1, a `length` is only a lower bound.
         """
+        shortest: dict[Route, Route] = {}
+        for route in self._list_all_routes_from(operation, start):
+            shortest.setdefault(route._replace(guards=frozenset(), length=0), route)
+        return list(shortest.values())
+
+    def list_joined_routes_from(self, operation: str, start: Route) -> list[Route]:
+        """As `list_routes_from`, with the guards that the routes of all lengths share."""
+        routes: dict[Route, Route] = {}
+        for route in self._list_all_routes_from(operation, start):
+            known = routes.get(name := route._replace(guards=frozenset(), length=0), route)
+            routes[name] = known._replace(guards=known.guards & route.guards)
+        return list(routes.values())
+
+    def _list_all_routes_from(self, operation: str, start: Route) -> list[Route]:
         profile, routes = self.get_profile(operation), self.list_local_routes(start)
         channels = [*profile.senders, *map(self.get_input_channel, profile.pollers)]
         for first, length in [(create_flow(self, each), each.length + 1) for each in routes]:
             if first is None:
                 continue
-            upstream = _map_upstream_flows(self._senders, first)
+            upstream = _map_upstream_flows(self.senders, first)
             for channel in channels:
                 flows = [(first, length)] if channel == first.channel else []
                 flows += ((flow, length + 1) for flow in upstream.get(channel, ()))
                 for flow, flow_length in flows:
                     routes += self.list_sources(flow, flow_length, profile.service.name)
-        shortest: dict[Route, Route] = {}
-        for route in sorted(routes, key=lambda route: (route.step_index, route.length)):
-            if route.operation == operation:
-                shortest.setdefault(route._replace(guards=frozenset(), length=0), route)
-        return list(shortest.values())
+        own = (route for route in routes if route.operation == operation)
+        return sorted(own, key=lambda route: (route.step_index, route.length))
 
     def list_sources(self, flow: Flow, length: int = 1, service: str = "") -> list[Route]:
         """Return the routes into `flow` that have one send, and those that lead to them by rows.

@@ -1,0 +1,73 @@
+"""The work of the lints follows the size of a model, and that of an edit follows the edit."""
+
+import contextlib
+import copy
+import json
+import math
+
+import pytest
+
+from retrycheck.lints import queries
+from retrycheck.model.loader import ModelLoader
+from retrycheck.planner import forked_queries
+from retrycheck.planner.planner import Planner
+from retrycheck.relations import views, work_limit
+from retrycheck.schema.options import RunOptions
+from tests.support import growing_models
+
+SIZES = (16, 48)
+SHAPES = [
+    "topic_ring",
+    "ring_with_tests",
+    "published_column",
+    "stored_column",
+]
+
+
+@pytest.fixture
+def work_counts(monkeypatch):
+    """The work of each query and of each derived relation."""
+    counts = []
+
+    @contextlib.contextmanager
+    def record_work():
+        with work_limit.limit_work() as counter:
+            yield counter
+        counts.append(counter.count)
+
+    monkeypatch.setattr(forked_queries, "MIN_FORKED_SECONDS", math.inf)
+    monkeypatch.setattr(queries, "limit_work", record_work)
+    monkeypatch.setattr(views, "limit_work", record_work)
+    return counts
+
+
+def add_log_step(document):
+    """Return `document` with a `bookkeeping` insert in the first operation of its last service."""
+    document = copy.deepcopy(document)
+    *_, service = document["services"].values()
+    service.setdefault("tables", {})["log"] = {"key": "entry_id", "bookkeeping": True}
+    operation, *_ = service["operations"].values()
+    operation["steps"].insert(0, {"insert": "log", "key": "fresh()"})
+    return document
+
+
+def count_work(work_counts, shape, size):
+    """Return the work of a first plan, and that of the plan of an edit."""
+    document = json.loads(json.dumps(getattr(growing_models, f"build_{shape}")(size)))
+    loader, planner, totals = ModelLoader(), Planner(""), []
+    for version in (document, add_log_step(document)):
+        work_counts.clear()
+        model = loader.load({"model.json": json.dumps(version).encode()}).model
+        plan = planner.plan_run(model, RunOptions())
+        hazards = [hazard for each in plan.services.values() for hazard in each.context.hazards]
+        assert "is_analyzed" not in {hazard.kind for hazard in hazards}
+        totals.append(sum(work_counts))
+    return totals
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_work_grows_in_proportion_to_the_model(work_counts, shape):
+    (cold, edit), (large_cold, large_edit) = (count_work(work_counts, shape, n) for n in SIZES)
+    assert 2 * cold < large_cold < 3.6 * cold
+    # An edit can rebuild the summaries of its topics, but repeats no query of another subscriber.
+    assert 0 < large_edit < edit + 10 * (SIZES[1] - SIZES[0])
