@@ -291,6 +291,11 @@ def test_other_provider_key_is_a_loss_only_under_an_opt_out_of_idempotency():
     assert "gets another key" in list_reasons(*edit, "idempotency: false")[0]
 
 
+def test_unreachable_copy_of_an_update_creates_no_row():
+    steps = [build_if("input.amount > 1", build_if("input.amount <= 1", UPDATE, STOP)), UPDATE]
+    assert list_reasons(steps, [LOG, *steps]) == []
+
+
 def test_operation_beyond_the_limit_of_tests_fails_closed():
     exits = [build_if(f"input.amount == {number}", STOP) for number in range(301)]
     assert "too many to compare" in list_reasons([*exits, SHIP], [*exits, SHIP, LOG])[0]

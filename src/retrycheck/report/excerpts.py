@@ -57,7 +57,7 @@ class _Excerpt(LazyReport):
             self._services |= msgspec.json.decode(content, type=dict[str, ServiceSummary])
         return self._services.get(name)
 
-    def find_obligations(self, operation_name: str) -> dict[str, ObligationReport]:
+    def _read_obligations(self, operation_name: str) -> dict[str, ObligationReport]:
         intents = (f"{operation_name}/{name}" for name in (EFFECT_REQUIREMENT, FLOW_REQUIREMENT))
         prefixes = (f"{get_service_name(operation_name)}.", *intents)
         content = b"[%b]" % _join_sections(self._parts.obligations, prefixes)

@@ -28,6 +28,7 @@ from retrycheck.schema.findings import (
     FindingReport,
     RootCause,
 )
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.report import (
     REPORT_FORMAT,
@@ -47,6 +48,7 @@ from retrycheck.schema.traces import Semantics
 
 _Decoded = TypeVar("_Decoded")
 _ROLLOUT_LINE = re.compile(START_OF_ROLLOUT + rb".*(?=,\n)")
+_MAX_MEMOIZED_ID_COUNT = 100_000
 _SERVICE_DECLARATIONS = ("request", "table")
 
 
@@ -155,6 +157,8 @@ class LazyReport:
         self.encoded_obligations = outline.obligations
         self.encoded_services = outline.services
         self._services: dict[str, ServiceSummary] = {}
+        self._found_obligations: dict[str, dict[str, ObligationReport]] = {}
+        self._get_obligation_id = memoize_by_identity(_MAX_MEMOIZED_ID_COUNT)(decode_obligation_id)
         self.rollout = outline.rollout
         self._decoded_obligations = (
             {o.id: o for o in self.rollout.obligations} if self.rollout else {}
@@ -263,18 +267,25 @@ class LazyReport:
         return None if service is None else service.operations.get(name)
 
     def find_obligations(self, operation_name: str) -> dict[str, ObligationReport]:
-        """Decode the obligations of one operation, by a binary search over the sorted list."""
+        """Decode the obligations of one operation, once. Nobody may change the result."""
+        if operation_name not in self._found_obligations:
+            self._found_obligations[operation_name] = self._read_obligations(operation_name)
+        return self._found_obligations[operation_name]
+
+    def _read_obligations(self, operation_name: str) -> dict[str, ObligationReport]:
         return self._find_obligations(operation_name, self.encoded_obligations)
 
     def _find_obligations(
         self, operation_name: str, encoded: list[msgspec.Raw]
     ) -> dict[str, ObligationReport]:
-        prefix = f"{operation_name}/"
-        start = bisect_left(encoded, prefix, key=decode_obligation_id)
-        end = start
-        while end < len(encoded) and decode_obligation_id(encoded[end]).startswith(prefix):
+        """Do a binary search over the sorted list."""
+        prefix, get_id = f"{operation_name}/", self._get_obligation_id
+        end = start = bisect_left(encoded, prefix, key=get_id)
+        while end < len(encoded) and get_id(encoded[end]).startswith(prefix):
             end += 1
-        return self.decode_obligations(encoded[start:end])
+        found, decoded = encoded[start:end], self._decoded_obligations
+        self.decode_obligations(item for item in found if get_id(item) not in decoded)
+        return {key: decoded[key] for key in map(get_id, found)}
 
 
 def decode_report(content: bytes) -> Report:

@@ -1,5 +1,6 @@
 """Builds the model of both releases. What the edit leaves alone stays the same object in it."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
@@ -51,8 +52,11 @@ class ModelAssembler:
             for operation in self._list_new_operations(name):
                 self._operations.setdefault(operation.name, operation)
         self._operations = {n: self._merge_input(item) for n, item in self._operations.items()}
+        operations = defaultdict[str, dict[str, Operation]](dict)
+        for name, operation in sorted(self._operations.items()):
+            operations[get_service_name(name)][name] = operation
         compiled = self._edit.compiled_services | {
-            n: self._compile_service(n) for n in service_names
+            n: self._compile_service(n, operations[n]) for n in service_names
         }
         compiled = dict(sorted(compiled.items()))
         services = {name: item.service for name, item in compiled.items()}
@@ -128,7 +132,7 @@ class ModelAssembler:
         }
         return step if values == step.values else replace(step, values=values)
 
-    def _compile_service(self, name: str) -> CompiledService:
+    def _compile_service(self, name: str, lowered: Mapping[str, Operation]) -> CompiledService:
         empty = Service(name, {}, {}, b"")
         old, new = (m.services.get(name, empty) for m in (self._releases.old, self._releases.new))
         changes = self._interfaces.get_table_changes(name)
@@ -140,8 +144,7 @@ class ModelAssembler:
                 steps=map_steps(item.steps, self._complete_send),
                 requirements=dict(self._iter_requirements(item, tables)),
             )
-            for key, item in sorted(self._operations.items())
-            if get_service_name(key) == name
+            for key, item in lowered.items()
         }
         digests = {key: compute_digest(item) for key, item in operations.items()}
         digest = compute_digest((name, tables, digests, new.acceptances))

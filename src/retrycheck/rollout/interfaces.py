@@ -23,11 +23,10 @@ from retrycheck.rollout.merging import NULL
 from retrycheck.rollout.operations import (
     collect_read_columns,
     collect_read_fields,
-    find_operation,
     iter_operands,
 )
 from retrycheck.rollout.releases import Releases
-from retrycheck.rollout.routes import Routes, get_channel_of, iter_sends
+from retrycheck.rollout.routes import find_message, get_channel_of, iter_sends
 from retrycheck.schema.requirements import get_service_name
 
 
@@ -74,7 +73,7 @@ class Interfaces:
                 shared = {channel for channel, _ in old_fields} & {channel for channel, _ in fields}
                 channels.update(channel for channel, _ in old_fields ^ fields if channel in shared)
             if new is not None and (channel := get_channel_of(new)):
-                old_message = _find_message(self._releases.old_routes, channel)
+                old_message = find_message(self._releases.old, channel)
                 channels.update([channel] if old_message not in (None, new.input) else [])
         changes = {channel: self._compare_messages(channel) for channel in sorted(channels)}
         return {channel: change for channel, change in changes.items() if change}
@@ -120,8 +119,8 @@ class Interfaces:
         for step in iter_steps(old.steps):
             values = {*getattr(step, "values", ()), *(getattr(step, "assignments", None) or ())}
             if is_send(step):
-                routes = self._releases.old_routes, self._releases.new_routes
-                before, after = (_find_message(item, get_output_channel(step)) for item in routes)
+                models = self._releases.old, self._releases.new
+                before, after = (find_message(item, get_output_channel(step)) for item in models)
                 conflicts = (
                     collect_conflicts(before.fields, after.fields) if before and after else ()
                 )
@@ -144,7 +143,7 @@ class Interfaces:
         if not is_send(new):
             return ()
         channel = get_output_channel(new)
-        message = _find_message(self._releases.new_routes, channel)
+        message = find_message(self._releases.new, channel)
         old_values = getattr(old, "values", {})
         names = {*old_values, *new.values}
         ignored = {n for n in names if old_values.get(n, NULL) == new.values.get(n, NULL) == NULL}
@@ -162,7 +161,7 @@ class Interfaces:
 
     def _compare_messages(self, channel: Channel) -> MessageChange | None:
         routes = self._releases.old_routes, self._releases.new_routes
-        old, new = (_find_message(item, channel) for item in routes)
+        old, new = (find_message(item.model, channel) for item in routes)
         if old is None or new is None:
             return None
         old_sends, sends = (item.list_sends(channel) for item in routes)
@@ -210,10 +209,3 @@ def _collect_filled_fields(operation: Operation) -> set[tuple[Channel, str]]:
         for name, value in send.values.items()
         if value != NULL
     }
-
-
-def _find_message(routes: Routes, channel: Channel) -> Message | None:
-    if channel.is_topic:
-        return routes.model.topics.get(channel.name)
-    callee = find_operation(routes.model, channel.name)
-    return None if callee is None else callee.input

@@ -64,6 +64,8 @@ def lower_operations(releases: Releases, interfaces: Interfaces) -> Lowering:
             continue
         if old and new and (conflicts := interfaces.list_conflicts(old, new)):
             lowering.unsupported[name] = conflicts
+        elif old and new and _sends_only_ignored_values(releases, interfaces, old, new):
+            continue
         elif lowered := _lower_operation(releases, interfaces, old, new):
             lowering.operations[name] = lowered
     return lowering
@@ -95,6 +97,27 @@ def _iter_candidates(
             pair = find_operation(releases.old, name), find_operation(releases.new, name)
             candidates.setdefault(name, pair)
     yield from sorted(candidates.items())
+
+
+def _sends_only_ignored_values(
+    releases: Releases, interfaces: Interfaces, old: Operation, new: Operation
+) -> bool:
+    """Tell whether `_lower_operation` would merge each step with its equal, and need no search."""
+    pairs = releases.extended_sends.get(new.name)
+    return (
+        pairs is not None
+        and all(
+            b.values.keys() <= {*a.values, *interfaces.list_ignored_values(new.name, a, b)}
+            for a, b in pairs
+        )
+        and not _needs_search_of_inputs(releases, interfaces, old, new)
+    )
+
+
+def _needs_search_of_inputs(
+    releases: Releases, interfaces: Interfaces, old: Operation, new: Operation
+) -> bool:
+    return any(map(interfaces.reads_missing_value, (old, new))) or is_rerouted(releases, new.name)
 
 
 def is_rerouted(releases: Releases, name: str) -> bool:
@@ -175,8 +198,7 @@ def _lower_operation(
     merged = merge_steps(old.steps, new.steps, rules, guard)
     if not (
         needs_search(merged, old_service, service)
-        or any(map(interfaces.reads_missing_value, (old, new)))
-        or is_rerouted(releases, new.name)
+        or _needs_search_of_inputs(releases, interfaces, old, new)
     ):
         return None
     return LoweredOperation(replace(new, steps=merged.steps, poll=poll), new.name, merged)

@@ -18,7 +18,7 @@ from retrycheck.schema.requirements import get_service_name
 
 
 def iter_missed_rows(releases: Releases) -> Iterator[Hazard]:
-    pairs = releases.edited_parties
+    pairs = releases.edited_operations
     for old_writer, writer in pairs:
         for table in sorted(_collect_rekeyed_tables(old_writer, writer, Insert)):
             for old, new in pairs:

@@ -80,9 +80,11 @@ def iter_moved_inputs(releases: Releases) -> Iterator[Hazard]:
     ]
     losses, gains = list[_Shift](), list[_Shift]()
     for old, new in pairs if len(pairs) > 1 else ():
-        old_work, work = _map_conditions(old, releases.old), _map_conditions(new, releases.new)
         operation = new or old
         assert operation is not None
+        if operation.name in releases.extended_sends:
+            continue
+        old_work, work = _map_conditions(old, releases.old), _map_conditions(new, releases.new)
         losses += _iter_shifts(operation, old_work, work, is_edited=bool(old and new))
         gains += _iter_shifts(operation, work, old_work, is_edited=bool(old and new))
     if losses and gains:

@@ -4,6 +4,7 @@ A search takes each attempt of the reader for a valid one, whichever release wro
 or result. So this compares the work that the two releases of the reader reach with that value.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
@@ -55,17 +56,28 @@ class _Difference(NamedTuple):
 
 
 def iter_misread_values(releases: Releases, interfaces: Interfaces) -> Iterator[Hazard]:
-    readers = releases.edited_operations
+    """Many writers have the same difference, so each is compared with its readers once."""
+    readers = defaultdict[tuple[str, str], list[tuple[Operation, Operation]]](list)
+    for old, new in releases.edited_operations:
+        for source in _collect_sources(old, new) if releases.is_checked(new.name) else ():
+            readers[source].append((old, new))
+    misreadings = dict[object, list[tuple[Operation, str, WorkTarget]]]()
     for difference in _iter_differences(releases, interfaces) if readers else ():
-        for old, new in readers:
-            is_checked = releases.is_checked(new.name) and releases.is_checked(difference.writer)
-            given = _create_given(difference, old, new)
+        if not releases.is_checked(difference.writer):
+            continue
+        # `True` equals 1.
+        cell, key = difference.cell, (difference._replace(writer=""), type(difference.value))
+        if key not in misreadings:
+            misreadings[key] = [
+                (new, *misreading)
+                for old, new in readers.get((cell.kind, cell.service or cell.owner), ())
+                if (misreading := _compare_readers(releases, difference, old, new))
+            ]
+        for new, verb, target in misreadings[key]:
             # A search covers what a retry reads of its own rows, but not an input from itself.
-            is_input = difference.cell.kind != "table" or (
-                new.poll is not None and new.poll.table == difference.cell.owner
-            )
-            if is_checked and given is not None and (new.name != difference.writer or is_input):
-                yield from _compare_readers(releases, difference, given, old, new)
+            is_input = cell.kind != "table" or (new.poll and new.poll.table == cell.owner)
+            if new.name != difference.writer or is_input:
+                yield _create_hazard(difference, new.name, verb, target)
 
 
 def _iter_differences(releases: Releases, interfaces: Interfaces) -> Iterator[_Difference]:
@@ -144,42 +156,39 @@ def _get_kind(channel: Channel) -> str:
     return "topic" if channel.is_topic else "request"
 
 
-def _create_given(difference: _Difference, old: Operation, reader: Operation) -> Given | None:
-    cell, value = difference.cell, difference.value
-    if cell.kind == "result":
-        calls = (map(get_output_channel, iter_sends(item)) for item in (old, reader))
-        is_caller = all(Channel(cell.owner, is_topic=False) in channels for channels in calls)
-        return Given(cell.member, value, callee=cell.owner) if is_caller else None
-    if cell.kind == "table":
-        is_peer = get_service_name(reader.name) == cell.service
-        return Given(cell.member, value, table=cell.owner) if is_peer else None
-    channel = get_channel_of(reader)
-    is_receiver = channel and (_get_kind(channel), channel.name) == cell[:2]
-    return Given(cell.member, value) if is_receiver else None
+def _collect_sources(old: Operation, new: Operation) -> set[tuple[str, str]]:
+    """Return the kind of each cell that both can read, with its service or else its owner."""
+    old_channels, channels = ({*map(get_output_channel, iter_sends(item))} for item in (old, new))
+    sources = {("result", item.name) for item in old_channels & channels if not item.is_topic}
+    if channel := get_channel_of(new):
+        sources.add((_get_kind(channel), channel.name))
+    return {*sources, ("table", get_service_name(new.name))}
 
 
 def _compare_readers(
-    releases: Releases, difference: _Difference, given: Given, old: Operation, new: Operation
-) -> Iterator[Hazard]:
+    releases: Releases, difference: _Difference, old: Operation, new: Operation
+) -> tuple[str, WorkTarget] | None:
     """`own` is the release that writes the value, and `other` the one that can also read it."""
+    kind, owner, member, _ = difference.cell
+    given = Given(member, difference.value, owner * (kind == "table"), owner * (kind == "result"))
     sides = [(old, releases.old), (new, releases.new)]
     own_side, other_side = sides if difference.is_old else sides[::-1]
     own, other = compute_reach(*own_side, given), compute_reach(*other_side, given)
     if own.work == other.work or not (difference.is_old or other.can_settle):
         # An input that the old release fails is retried until the new one takes it.
-        return
+        return None
     shared = compute_reach(*own_side).work & compute_reach(*other_side).work
     lost, added = (own.work - other.work) & shared, (other.work - own.work) & shared
     if difference.is_omission:
         added = frozenset()
     elif given.table and (given.table, given.member) not in collect_read_columns(other_side[0]):
-        return
+        return None
     elif not (difference.is_old or given.table):
         lost |= _collect_specific_work(releases, given, new) & own.work - other.work
     for targets, verb in ((lost, "skips the work"), (added, "does further work")):
         if targets:
-            yield _create_hazard(difference, new.name, verb, min(targets))
-            return
+            return verb, min(targets)
+    return None
 
 
 def _collect_specific_work(

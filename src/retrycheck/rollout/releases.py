@@ -1,6 +1,6 @@
 """Pairs the declarations of a base with those of its edit."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property, partial
 
@@ -10,6 +10,7 @@ from retrycheck.analysis.footprints import Channel, get_output_channel
 from retrycheck.model.declarations import External, Model, Operation, Service, Table
 from retrycheck.model.steps import iter_steps
 from retrycheck.rollout.field_pairs import pair_fields, select_pairing
+from retrycheck.rollout.further_values import pair_extended_sends
 from retrycheck.rollout.operations import (
     BASE_SUFFIX,
     collect_read_fields,
@@ -19,7 +20,7 @@ from retrycheck.rollout.operations import (
     normalize_operation,
 )
 from retrycheck.rollout.renames import Names, RenamedBase, rename_columns_in, rename_input_fields
-from retrycheck.rollout.routes import Routes, get_channel_of, iter_sends
+from retrycheck.rollout.routes import Routes, Send, get_channel_of, iter_sends
 from retrycheck.schema.facts import FactValue, KeyFields
 from retrycheck.schema.requirements import get_service_name
 
@@ -56,19 +57,25 @@ class Releases:
         return {name: pair for name, pair in pairs.items() if not _has_same_code(*pair)}
 
     @cached_property
+    def extended_sends(self) -> dict[str, list[tuple[Send, Send]]]:
+        """For each operation whose sends only gain fields, the two forms of those sends."""
+        return {
+            name: pairs
+            for name, (old, new) in self.changed_operations.items()
+            if old and new and (pairs := pair_extended_sends(old, new, self.old, self.new))
+        }
+
+    @cached_property
     def edited_parties(self) -> list[tuple[Operation, Operation]]:
-        """`edited_operations`, if more than one operation changes."""
-        return self.edited_operations if len(self.changed_operations) > 1 else []
+        """The two normal forms of each edited operation, if more than one operation changes."""
+        operations = self.changed_operations
+        return _normalize_pairs(operations.values()) if len(operations) > 1 else []
 
     @cached_property
     def edited_operations(self) -> list[tuple[Operation, Operation]]:
-        """The two normal forms of each edited operation."""
-        pairs = self.changed_operations.values()
-        return [
-            (normalize_operation(old), normalize_operation(new))
-            for old, new in pairs
-            if old and new
-        ]
+        """The two normal forms of each edited operation that `extended_sends` lacks."""
+        pairs = self.changed_operations.items()
+        return _normalize_pairs(pair for name, pair in pairs if name not in self.extended_sends)
 
     def is_checked(self, name: str) -> bool:
         """Tell whether the operation `name`, or the one that has its work, requires `rollout`."""
@@ -102,6 +109,12 @@ def pair_releases(base: Model, edit: Model) -> Releases:
         renamed.target_names,
         retired,
     )
+
+
+def _normalize_pairs(
+    pairs: Iterable[tuple[Operation | None, Operation | None]],
+) -> list[tuple[Operation, Operation]]:
+    return [(normalize_operation(a), normalize_operation(b)) for a, b in pairs if a and b]
 
 
 def _get_digest(model: Model, service_name: str) -> bytes | None:

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.footprints import get_output_channel, is_send
 from retrycheck.model.declarations import Model, Operation
 from retrycheck.model.escaping import quote_name
 from retrycheck.model.expressions import Constant, Expression
@@ -81,7 +82,6 @@ class _SourceFinder:
     def __init__(self, routes: Routes, names: set[str]) -> None:
         self.routes, self._names = routes, names
         self._sources: dict[str, list[_Source]] = {}
-        self._called: dict[str, frozenset[str]] = {}
 
     def list_sources(self, operation: Operation) -> list[_Source]:
         if operation.name not in self._sources:
@@ -89,7 +89,7 @@ class _SourceFinder:
         return self._sources[operation.name]
 
     def _iter_sources(self, operation: Operation) -> Iterator[_Source]:
-        if not self._collect_called(operation):
+        if self._names.isdisjoint(self.routes.collect_externals(operation)):
             return
         normal = normalize_operation(operation)
         conditions, iterations = ConditionMap(normal), map_iterations(normal.steps)
@@ -98,28 +98,19 @@ class _SourceFinder:
         ):
             if any(item.position for item in iterations.get(step.index, ())):
                 continue
-            externals = self._collect_own(step).union(
-                *(
-                    self._collect_called(receiver)
-                    for receiver in self.routes.list_step_receivers(step, normal)
-                    if not isinstance(step, Write) or _can_enable(step, receiver, self.routes.model)
-                )
-            )
-            if externals:
+            if externals := self._collect_called(step, normal) & self._names:
                 yield _describe_source(normal, step, externals, conditions)
 
-    def _collect_own(self, step: Step) -> frozenset[str]:
-        is_work = isinstance(step, Call) and not step.bookkeeping
-        return frozenset(self._names & {get_step_target(step)} if is_work else ())
-
-    def _collect_called(self, operation: Operation) -> frozenset[str]:
-        """Return the externals that `operation` calls, or one to which it gives an input."""
-        if operation.name not in self._called:
-            names = self.routes.collect_downstream(operation)
-            callers = (operation, *map(self.routes.model.get_operation, names))
-            steps = (step for caller in callers for step in iter_steps(caller.steps))
-            self._called[operation.name] = frozenset[str]().union(*map(self._collect_own, steps))
-        return self._called[operation.name]
+    def _collect_called(self, step: Step, operation: Operation) -> frozenset[str]:
+        """Return the externals that `step` calls, or an operation downstream of it."""
+        routes = self.routes
+        if is_send(step):
+            return routes.collect_channel_externals(get_output_channel(step))
+        if isinstance(step, Write):
+            pollers = routes.list_step_receivers(step, operation)
+            enabled = (poller for poller in pollers if _can_enable(step, poller, routes.model))
+            return frozenset[str]().union(*map(routes.collect_externals, enabled))
+        return frozenset([step.target] if isinstance(step, Call) and not step.bookkeeping else ())
 
 
 def _get_stored_values(write: Write) -> list[tuple[str, Expression]]:
@@ -222,19 +213,21 @@ class _SourceComparer:
         sources = [source for operation in new for source in self._new.list_sources(operation)]
         unpaired = [source for item in old if sources for source in self._old.list_sources(item)]
         is_only_route = len(sources) == 1 and self._is_only_root(sources[0].operation)
+        unpaired.sort(key=_count_guards, reverse=True)
         # A source with few guards has few possible predecessors, so it selects first.
         for source in sorted(sources, key=_count_guards):
-            similar = [item for item in unpaired if self._is_similar(item, source)]
-            guarded = [
-                item
-                for item in similar
+            guarded = (
+                index
+                for index, item in enumerate(unpaired)
                 if item.guards <= source.guards
                 and (is_only_route or item.input_guards <= source.input_guards)
-            ]
-            if guarded:
-                unpaired.remove(max(guarded, key=_count_guards))
+                and self._is_similar(item, source)
+            )
+            if (index := next(guarded, None)) is not None:
+                del unpaired[index]
                 continue
-            change = "has lost or changed a guard" if similar else "is new, or sends other values"
+            is_known = any(self._is_similar(item, source) for item in unpaired)
+            change = "has lost or changed a guard" if is_known else "is new, or sends other values"
             yield from _create_calls(source, source.operation, source.step, change)
 
     def _is_similar(self, old: _Source, new: _Source) -> bool:

@@ -6,12 +6,16 @@ from msgspec.structs import replace
 
 from retrycheck.model.facts import format_fact_value
 from retrycheck.report.comparison.renames import Renames
-from retrycheck.report.reading import LazyReport, iter_cited_operations
+from retrycheck.report.reading import LazyReport, get_operation_name, iter_cited_operations
 from retrycheck.schema.facts import FactPath, FactValue, format_fact_path
+from retrycheck.schema.findings import BlockerReport
+from retrycheck.schema.identity_memo import memoize_by_identity
+from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.report import ObligationReport
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 
+_MAX_LIST_COUNT = 100_000
 _SERVICE_DECLARATIONS = ("operation", "request", "table")
 
 
@@ -21,10 +25,15 @@ class CauseFinder:
     def __init__(self, base: LazyReport, report: LazyReport, renames: Renames) -> None:
         self._base, self._report, self._renames = base, report, renames
         self._operation_causes: dict[str, list[str]] = {}
+        self._get_blocker_causes = memoize_by_identity(_MAX_LIST_COUNT)(self._list_blocker_causes)
 
     def load_services(self, obligations: Iterable[ObligationReport]) -> None:
         """Prepare `list_causes` for all of `obligations` at once."""
-        names = {get_service_name(name) for o in obligations for name in iter_cited_operations(o)}
+        items = list(obligations)
+        lists = {id(item.blockers): item.blockers for item in items}.values()
+        names = {get_service_name(blocker.goal) for blockers in lists for blocker in blockers}
+        for item in items:
+            names.update(map(get_service_name, iter_cited_operations(replace(item, blockers=()))))
         self._base.load_services(names)
         self._report.load_services(names)
 
@@ -41,16 +50,36 @@ class CauseFinder:
             causes.append("the requirement was edited")
         if base.bounds != current.bounds:
             causes.append("the bounds changed")
-        old_names = map(self._renames.rename_operation, iter_cited_operations(base))
-        for name in dict.fromkeys((*iter_cited_operations(current), *old_names)):
+        causes += self._list_cited_causes(current, is_old=False)
+        causes += self._list_cited_causes(base, is_old=True)
+        return tuple(dict.fromkeys(causes)) or (self._describe_indirect_cause(),)
+
+    def _list_cited_causes(self, obligation: ObligationReport, is_old: bool) -> list[str]:
+        """Keep the order of `iter_cited_operations`. Many obligations share their blockers."""
+        names = list(iter_cited_operations(replace(obligation, blockers=())))
+        own_count = int(not is_intent_id(obligation.id))
+        return [
+            *self._list_causes_of(names[:own_count], is_old),
+            *self._get_blocker_causes(obligation.blockers, is_old),
+            *self._list_causes_of(names[own_count:], is_old),
+        ]
+
+    def _list_blocker_causes(self, blockers: tuple[BlockerReport, ...], is_old: bool) -> list[str]:
+        names = dict.fromkeys([get_operation_name(blocker.goal) for blocker in blockers])
+        return list(dict.fromkeys(self._list_causes_of(names, is_old)))
+
+    def _list_causes_of(self, names: Iterable[str], is_old: bool) -> list[str]:
+        causes = list[str]()
+        is_renamed = is_old and self._renames.new_keys
+        for name in map(self._renames.rename_operation, names) if is_renamed else names:
             if name not in self._operation_causes:
                 self._operation_causes[name] = list(self._iter_operation_causes(name))
             causes += self._operation_causes[name]
-        return tuple(dict.fromkeys(causes)) or (self._describe_indirect_cause(),)
+        return causes
 
     def is_edited(self, name: str) -> bool:
         """Return whether the operation `name` differs, or something that its checks read."""
-        return any(self._iter_operation_causes(name))
+        return bool(self._list_causes_of([name], is_old=False))
 
     def _iter_operation_causes(self, name: str) -> Iterator[str]:
         if (old_name := self._renames.operations.get(name, name)) != name:

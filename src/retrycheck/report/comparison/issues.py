@@ -114,10 +114,15 @@ def compare_issues(
     current: ObligationReport,
     renames: Renames | None = None,
     moved_keys: Collection[FindingKey] = (),
+    has_other_fault: bool = False,
 ) -> IssueChanges:
-    """The findings `moved_keys` of `current` are on other steps than those of the base."""
+    """The findings `moved_keys` of `current` are on other steps than those of the base.
+
+    `has_other_fault` is set if a check of the base ended early, whose issues `base_issues` lacks.
+    """
     changes = IssueChanges()
     faulty_goals = {issue.goal for issue in base_issues if issue.cause in TRANSIENT_CAUSES}
+    has_fault = has_other_fault or bool(faulty_goals)
     known_issues = _group_by_goal(base_issues)
     for issue in iter_issues(current):
         old_issues = known_issues[issue.goal]
@@ -135,7 +140,7 @@ def compare_issues(
             continue
         # A dependency that ended early hides only what lies behind it.
         is_local = issue.goal == current.id and not _is_chain(issue)
-        is_hidden = current.id in faulty_goals if is_local else bool(faulty_goals)
+        is_hidden = current.id in faulty_goals if is_local else has_fault
         is_undecided = is_hidden or issue.cause in TRANSIENT_CAUSES
         if is_undecided or not issue.is_accepted:
             (changes.undecided if is_undecided else changes.new).append(issue)

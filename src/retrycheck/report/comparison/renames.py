@@ -11,6 +11,7 @@ gone, and some operation has the same steps with the new one.
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
+from functools import cached_property
 
 from msgspec.structs import replace
 
@@ -53,6 +54,7 @@ class Renames:
             if base.encoded_services.get(name) != report.encoded_services.get(name)
         ]
         self.old, self.new = self._collect_operations(base), self._collect_operations(report)
+        self._old_uses, self._uses = _UseIndex(base, self.old), _UseIndex(report, self.new)
         self.operations = {name: name for name in self.new if name in self.old}
         self.new_keys: dict[str, str] = {}
         self.predecessors: dict[str, str] = {}
@@ -79,8 +81,8 @@ class Renames:
             # Operations that return each other's results must not recurse without end.
             names = self._field_names[old_key, key] = {}
             if old and new and old.members != new.members:
-                old_uses = _collect_field_uses(self._base, self.old, old_key)
-                uses = _collect_field_uses(self._report, self.new, key)
+                old_uses = self._old_uses.collect_uses(old_key)
+                uses = self._uses.collect_uses(key)
                 with reject_malformed_declaration(key):
                     members = self._drop_unused_fields(old_key, old.members, new.members)
                     names = map_fields(members, new.members, old_uses, uses)
@@ -107,7 +109,7 @@ class Renames:
         # The report of another release may list no uses.
         if self._base.header.checker_version != self._report.header.checker_version:
             return old
-        return drop_unused_fields(old, new, _collect_field_uses(self._base, self.old, old_key))
+        return drop_unused_fields(old, new, self._old_uses.collect_uses(old_key))
 
     def rename_operation(self, old_name: str) -> str:
         return self.new_keys.get(f"operation {old_name}", f" {old_name}").partition(" ")[2]
@@ -364,16 +366,34 @@ def reject_malformed_declaration(key: str) -> Iterator[None]:
         raise InvalidReportError(f"the declaration of {key} is malformed: {error}") from error
 
 
-def _collect_field_uses(report: LazyReport, operations: _Operations, key: str) -> FieldUses:
-    uses = defaultdict[str, list[str]](list)
-    for name, operation in operations.items():
-        for field, digest in dict(operation.field_uses).get(key, ()):
-            uses[field].append(digest)
-        if operation.targets[:1] == (key,):
-            for obligation in report.find_obligations(name).values():
-                for field in obligation.requirement.key:
-                    uses[field].append(obligation.id.removeprefix(name))
-    return {field: sorted(digests) for field, digests in uses.items()}
+class _UseIndex:
+    """How `operations`, which are of `report`, use the fields of each declaration."""
+
+    def __init__(self, report: LazyReport, operations: _Operations) -> None:
+        self._report, self._operations = report, operations
+        self._uses: dict[str, FieldUses] = {}
+
+    def collect_uses(self, key: str) -> FieldUses:
+        if key not in self._uses:
+            uses = defaultdict[str, list[str]](list)
+            for name in self._users.get(key, ()):
+                operation = self._operations[name]
+                for field, digest in dict(operation.field_uses).get(key, ()):
+                    uses[field].append(digest)
+                if operation.targets[:1] == (key,):
+                    for obligation in self._report.find_obligations(name).values():
+                        for field in obligation.requirement.key:
+                            uses[field].append(obligation.id.removeprefix(name))
+            self._uses[key] = {field: sorted(digests) for field, digests in uses.items()}
+        return self._uses[key]
+
+    @cached_property
+    def _users(self) -> dict[str, list[str]]:
+        users = defaultdict[str, list[str]](list)
+        for name, operation in self._operations.items():
+            for key in {*dict(operation.field_uses), *operation.targets[:1]}:
+                users[key].append(name)
+        return users
 
 
 def _list_outcomes(report: LazyReport, name: str) -> list[tuple[str, str]]:

@@ -2,6 +2,7 @@
 
 import bisect
 import functools
+import itertools
 import operator
 from collections import defaultdict
 from collections.abc import Container, Iterable, Sequence
@@ -27,11 +28,13 @@ _Members = int
 class _Difference(NamedTuple):
     """`changed_goals` have other blockers now, or blockers that an edit can affect.
 
+    `changed_members` has each blocker of those goals that one of the two lists has.
     `kept_goal` is one of the others, as an unknown without any blocker is that of a release without
     findings.
     """
 
     changed_goals: set[str]
+    changed_members: _Members
     kept_goal: str | None
 
     def includes(self, goal: str) -> bool:
@@ -51,7 +54,9 @@ class BlockerFilter:
         self._goal_members = defaultdict[str, _Members](int)
         self._affected_members = 0
         self._key_members = defaultdict[LazyReport, dict[str, _Members]](dict)
+        self._selections: dict[tuple[LazyReport, _Members], tuple[BlockerReport, ...]] = {}
         self._get_set = functools.cache(self._read_set)
+        self._get_goals = functools.cache(self._collect_goals)
         self._get_difference = functools.cache(self._compute_difference)
 
     def select_obligations(self, compared_ids: Container[str]) -> dict[str, int]:
@@ -68,7 +73,7 @@ class BlockerFilter:
             if (old_id, set_id) not in group_keys:
                 old, new = self._get_set(base, *old_id), self._get_set(report, *set_id)
                 difference = self._get_difference(old, new)
-                mask = _join_members(map(self._goal_members.__getitem__, difference.changed_goals))
+                mask = difference.changed_members
                 group_keys[old_id, set_id] = (old & mask, new & mask), difference
             group_key, difference = group_keys[old_id, set_id]
             if difference.includes(name):
@@ -86,12 +91,25 @@ class BlockerFilter:
         if new.id not in self._report.blocker_set_ids:
             return old, new
         members = self._get_members(self._base, old), self._get_members(self._report, new)
-        changed_goals, kept_goal = self._get_difference(*members)
-        goals = {*changed_goals, kept_goal}
+        difference = self._get_difference(*members)
+        mask = difference.changed_members | self._goal_members.get(difference.kept_goal or "", 0)
         return (
-            replace(old, blockers=tuple([b for b in old.blockers if b.goal in goals])),
-            replace(new, blockers=tuple([b for b in new.blockers if b.goal in goals])),
+            self._select_blockers(self._base, old, members[0] & mask, difference),
+            self._select_blockers(self._report, new, members[1] & mask, difference),
         )
+
+    def _select_blockers(
+        self,
+        report: LazyReport,
+        obligation: ObligationReport,
+        members: _Members,
+        difference: _Difference,
+    ) -> ObligationReport:
+        """Obligations of `report` that keep the same `members` get the same tuple."""
+        if (blockers := self._selections.get((report, members))) is None:
+            selected = (item for item in obligation.blockers if difference.includes(item.goal))
+            blockers = self._selections[report, members] = tuple(selected)
+        return replace(obligation, blockers=blockers)
 
     def _get_members(self, report: LazyReport, obligation: ObligationReport) -> _Members:
         if set_id := report.blocker_set_ids.get(obligation.id):
@@ -130,12 +148,15 @@ class BlockerFilter:
         return 1 << index
 
     def _compute_difference(self, old: _Members, new: _Members) -> _Difference:
-        changed, goals = (old ^ new) | (new & self._affected_members), set[str]()
-        while changed:
-            goals.add(goal := self._goals[changed.bit_length() - 1])
-            changed &= ~self._goal_members[goal]
-        kept = (g for g in self._sorted_goals if new & self._goal_members[g] and g not in goals)
-        return _Difference(goals, next(kept, None))
+        changed = (old ^ new) | (new & self._affected_members)
+        goals = self._get_goals(changed)
+        members = _join_members(map(self._goal_members.__getitem__, goals)) & (old | new)
+        others = self._sorted_goals if new & ~members else ()
+        kept = (goal for goal in others if goal not in goals and new & self._goal_members[goal])
+        return _Difference(goals, members, next(kept, None))
+
+    def _collect_goals(self, members: _Members) -> set[str]:
+        return set(itertools.compress(self._goals, map(int, reversed(f"{members:b}"))))
 
 
 def _join_members(parts: Iterable[_Members]) -> _Members:

@@ -1,5 +1,6 @@
 """Pairs the steps of each edited operation with those of the base, and reports what is lost."""
 
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
 from typing import NamedTuple
@@ -55,13 +56,16 @@ class WorkLoss(NamedTuple):
 
 def iter_work_losses(releases: Releases) -> Iterator[WorkLoss]:
     successors, operations = releases.retired, releases.changed_operations
+    gains = _Gains(releases)
     for name, (old, new) in operations.items():
         new = find_operation(releases.new, successors[name]) if name in successors else new
-        if old is None or (new and _describe_code(old) == _describe_code(new)):
+        if old is None or name in releases.extended_sends:
+            continue
+        if new and _describe_code(old) == _describe_code(new):
             continue
         subject = new.name if new else releases.base_names.get(name, name)
         try:
-            yield from list(_WorkComparer(releases, old, new, subject).iter_losses())
+            yield from list(_WorkComparer(releases, gains, old, new, subject).iter_losses())
         except DiagramLimitError:
             reason = "its conditions are too many to compare, so the edit may remove a guard"
             yield WorkLoss(subject, reason)
@@ -69,6 +73,36 @@ def iter_work_losses(releases: Releases) -> Iterator[WorkLoss]:
 
 def _describe_code(operation: Operation) -> object:
     return operation.poll, get_code(operation.steps)
+
+
+class _Gains:
+    """The changed operations that have more of something in the edit than in the base."""
+
+    def __init__(self, releases: Releases) -> None:
+        self._pairs = [(old, new) for old, new in releases.changed_operations.values() if new]
+
+    @cached_property
+    def by_step(self) -> dict[tuple[type, str], list[Operation]]:
+        """By the type and the target of a step."""
+        gains = defaultdict[tuple[type, str], list[Operation]](list)
+        for old, new in self._pairs:
+            for key in _count_steps(new) - _count_steps(old):
+                gains[key].append(new)
+        return gains
+
+    @cached_property
+    def by_column(self) -> dict[Source, set[str]]:
+        """Their names, by an assigned column."""
+        gains = defaultdict[Source, set[str]](set)
+        for old, new in self._pairs:
+            for column in _collect_written_columns(new) - _collect_written_columns(old):
+                gains[column].add(new.name)
+        return gains
+
+
+def _count_steps(operation: Operation | None) -> Counter[tuple[type, str]]:
+    steps = iter_steps(operation.steps) if operation else ()
+    return Counter((type(step), get_step_target(step)) for step in steps)
 
 
 class _Release:
@@ -97,19 +131,22 @@ class _Release:
         indexes = {profile.step.index for profile in profiles}
         presences = set[Scalar](BOOLEANS)
         for profile in (p for p in self.exact_profile.steps if p.step.index in indexes):
-            guards = list_guards(self._diagrams, profile.condition)
-            own = (guard.excluded for guard in guards if guard.variable.name == profile.row_name)
-            presences &= set[Scalar]().union(*own)
+            if profile.condition != NEVER:
+                presences &= self._collect_excluded_values(profile.condition, profile.row_name)
         return presences
+
+    def _collect_excluded_values(self, condition: Condition, name: bytes) -> set[Scalar]:
+        excluded = self._diagrams.map_excluded_indexes(condition, lambda term: term.name == name)
+        return {term.domain[index] for term, indexes in excluded.items() for index in indexes}
 
 
 class _WorkComparer:
     """`new` is `None` if the edit removes `old`. `subject` is the name that losses have."""
 
     def __init__(
-        self, releases: Releases, old: Operation, new: Operation | None, subject: str
+        self, releases: Releases, gains: _Gains, old: Operation, new: Operation | None, subject: str
     ) -> None:
-        self._releases, self._subject = releases, subject
+        self._releases, self._gains, self._subject = releases, gains, subject
         self._diagrams = Diagrams[Term]()
         self._old = _Release(old, releases.old, self._diagrams)
         self._new = _Release(new, releases.new, self._diagrams) if new else None
@@ -192,12 +229,11 @@ class _WorkComparer:
 
     def _find_new_route(self, old: StepProfile) -> StepProfile | None:
         """Return a new step that leads to work on all targets to which `old` did."""
-        targets = {leaf.target for leaf in self._collect_old_leaves(old)}
-        for new in self._unpaired if targets else ():
+        candidates = [new for new in self._unpaired if not isinstance(new.step, Read)]
+        targets = {leaf.target for leaf in self._collect_old_leaves(old)} if candidates else set()
+        for new in candidates if targets else ():
             assert self._new is not None
-            if not isinstance(new.step, Read) and targets <= {
-                leaf.target for leaf in self._collect_leaves(new, self._new)
-            }:
+            if targets <= {leaf.target for leaf in self._collect_leaves(new, self._new)}:
                 return new
         return None
 
@@ -228,14 +264,8 @@ class _WorkComparer:
 
     def _find_moved_step(self, old: StepProfile) -> tuple[_Release, StepProfile] | None:
         """Return a step that another operation gains on the target of `old`."""
-
-        def count_steps(operation: Operation | None) -> int:
-            steps = iter_steps(operation.steps) if operation else ()
-            return sum(type(s) is type(old.step) and get_step_target(s) == target for s in steps)
-
-        target = get_step_target(old.step)
-        for before, after in self._releases.changed_operations.values():
-            if after and after.name != self._subject and count_steps(after) > count_steps(before):
+        for after in self._gains.by_step.get((type(old.step), get_step_target(old.step)), ()):
+            if after.name != self._subject:
                 release = _Release(after, self._releases.new, self._diagrams)
                 steps = [
                     p for p in release.profile.steps if _has_same_target(old, p) and p.condition
@@ -389,10 +419,6 @@ class _WorkComparer:
 
     def _iter_lost_columns(self) -> Iterator[WorkLoss]:
         """Yield each column that stays declared, and that a write no longer sets."""
-        gained = set[Source]()
-        for before, after in self._releases.changed_operations.values():
-            if after and after.name != self._subject:
-                gained |= _collect_written_columns(after) - _collect_written_columns(before)
         tables = self._service.tables if self._service else {}
         for old, new in self._partners.items():
             if not (old in self._old.work and isinstance(old.step, Insert | Update)):
@@ -402,7 +428,8 @@ class _WorkComparer:
             lost = old.columns.difference(*(p.columns for p in kept))
             lost |= old.updated_columns.difference(*(p.updated_columns for p in kept))
             for name in sorted(lost) if table else ():
-                if table and name in table.columns and Source(old.step.table, name) not in gained:
+                writers = self._gains.by_column.get(Source(old.step.table, name), set())
+                if table and name in table.columns and writers <= {self._subject}:
                     reason = f"{_describe_step(new)} no longer sets {name}"
                     yield WorkLoss(
                         self._subject, reason, new.step.index, (old.step.table,), old.step.table

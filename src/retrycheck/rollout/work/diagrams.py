@@ -3,7 +3,7 @@
 Equivalent conditions are one integer, so no spelling of a condition changes a comparison.
 """
 
-from collections.abc import Collection, Hashable
+from collections.abc import Callable, Collection, Hashable
 from typing import Generic, TypeVar
 
 _V = TypeVar("_V", bound=Hashable)
@@ -71,6 +71,34 @@ class Diagrams(Generic[_V]):
         levels = {self._nodes[node][0] for node in reached - {NEVER, ALWAYS}}
         return [self._variables[level] for level in sorted(levels)]
 
+    def map_excluded_indexes(
+        self, condition: Condition, is_selected: Callable[[_V], bool]
+    ) -> dict[_V, set[int]]:
+        """Return the indexes for which `assign_value` gives `NEVER`, without creating a node.
+
+        The keys are the selected variables that each path to `ALWAYS` tests.
+        """
+        excluded = {}
+        for level, variable in enumerate(self._variables):
+            if is_selected(variable) and (tests := self._list_tests(condition, level)):
+                columns = enumerate(zip(*tests, strict=True))
+                excluded[variable] = {index for index, column in columns if not any(column)}
+        return excluded
+
+    def _list_tests(self, condition: Condition, level: int) -> list[tuple[Condition, ...]]:
+        """Return the children of each node of `level`, unless a path to `ALWAYS` has none."""
+        tests, reached, pending = [], {NEVER, condition}, [condition]
+        while pending:
+            node_level, children = self._nodes[pending.pop()]
+            if node_level < level:
+                return []
+            if node_level == level:
+                tests.append(children)
+            else:
+                pending += set(children) - reached
+                reached.update(children)
+        return tests
+
     def assign_value(self, condition: Condition, variable: _V, index: int) -> Condition:
         """Return `condition` for the case that `variable` has the value with `index`."""
         (level, children), own_level = self._nodes[condition], self._levels[variable]
@@ -82,20 +110,22 @@ class Diagrams(Generic[_V]):
         return result
 
     def _branch(self, test: Condition, if_true: Condition, if_false: Condition) -> Condition:
-        if test in (NEVER, ALWAYS) or if_true == if_false:
+        if test <= ALWAYS or if_true == if_false:
             return if_true if test == ALWAYS else if_false
-        if (if_true, if_false) == (ALWAYS, NEVER):
+        if if_true == ALWAYS and if_false == NEVER:
             return test
         if (result := self._results.get(key := (test, if_true, if_false))) is None:
-            level, top_children = max(self._nodes[operand] for operand in key)
-            columns = [
-                self._nodes[operand][1]
-                if self._nodes[operand][0] == level
-                else (operand,) * len(top_children)
-                for operand in key
-            ]
-            children = tuple(map(self._branch, *columns))
-            result = self._save_result(key, self._create_node(level, children))
+            nodes = self._nodes
+            first, second, third = nodes[test], nodes[if_true], nodes[if_false]
+            level, top_children = max(first, second, third)
+            size = len(top_children)
+            children = map(
+                self._branch,
+                first[1] if first[0] == level else (test,) * size,
+                second[1] if second[0] == level else (if_true,) * size,
+                third[1] if third[0] == level else (if_false,) * size,
+            )
+            result = self._save_result(key, self._create_node(level, tuple(children)))
         return result
 
     def _save_result(self, key: tuple[object, ...], result: Condition) -> Condition:
@@ -105,9 +135,9 @@ class Diagrams(Generic[_V]):
         return result
 
     def _create_node(self, level: int, children: tuple[Condition, ...]) -> Condition:
-        if len(set(children)) == 1:
+        if children.count(children[0]) == len(children):
             return children[0]
-        if (node := (level, children)) not in self._conditions:
-            self._conditions[node] = len(self._nodes)
+        condition = self._conditions.setdefault(node := (level, children), len(self._nodes))
+        if condition == len(self._nodes):
             self._nodes.append(node)
-        return self._conditions[node]
+        return condition

@@ -50,9 +50,9 @@ class _StoredReport(LazyReport):
                     self._services |= _decode_services(chunk)
         return super().get_service(name)
 
-    def find_obligations(self, operation_name: str) -> dict[str, ObligationReport]:
+    def _read_obligations(self, operation_name: str) -> dict[str, ObligationReport]:
         if get_service_name(operation_name) in self.encoded_services:
-            return super().find_obligations(operation_name)
+            return super()._read_obligations(operation_name)
         prefix = f"{operation_name}/"
         names = {get_service_name(prefix + name) for name in (EFFECT_REQUIREMENT, FLOW_REQUIREMENT)}
         views = map(_get_view, self._iter_chunks(names))

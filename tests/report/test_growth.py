@@ -1,0 +1,74 @@
+"""The work of the gate grows with the obligations plus the blockers, and not with their product."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from retrycheck.model.loader import ModelLoader
+from retrycheck.pipeline.memory_cache import MemoryCache
+from retrycheck.pipeline.run import Pipeline
+from retrycheck.report.comparison import issues
+from retrycheck.report.comparison.compare import compare_reports
+from retrycheck.report.comparison.renames import Renames
+from retrycheck.report.comparison.shared_issues import IssueComparer
+from retrycheck.report.reading import LazyReport
+from retrycheck.schema.findings import CHAIN_KIND, BlockerReport
+from retrycheck.schema.goals import FindingKey
+from retrycheck.schema.steps import NamedDigest
+from tests.support.busy_models import EDITS, load_releases
+from tests.support.call_counts import count_calls
+from tests.support.runs import render_model
+
+CACHE = MemoryCache()
+
+
+def open_reports(edit_name, size):
+    pipeline = Pipeline()
+    return [
+        LazyReport(render_model(loaded, pipeline=pipeline, cache=CACHE).join_chunks())
+        for loaded in load_releases(edit_name, size, ModelLoader())
+    ]
+
+
+@pytest.mark.parametrize("edit_name", EDITS)
+def test_comparison_takes_linear_work(edit_name):
+    small, large = (count_calls(compare_reports, *open_reports(edit_name, n)) for n in (12, 48))
+    assert large < 4.4 * small
+
+
+def draw_blockers(rng, goals):
+    keys = [FindingKey(kind, "charts") for kind in ("duplicate-work", "lost-work", CHAIN_KIND)]
+    causes = (None, None, None, None, "absent_facts", "unconfirmed", "limit", "deadline")
+    return tuple(
+        BlockerReport(
+            goal,
+            "unknown",
+            digest := rng.choice(("", f"{goal} 1", f"{goal} 2")),
+            tuple(rng.sample(keys, rng.randrange(3))),
+            tuple(rng.sample(keys, rng.randrange(2))),
+            rng.choice(causes),
+            rng.choice((None, NamedDigest(goal))) if digest else None,
+        )
+        for goal in sorted(rng.choices(goals, k=rng.randrange(5)))
+    )
+
+
+def test_comparison_by_goal_equals_that_of_whole_obligations():
+    rng, (base, report) = random.Random(1), open_reports("value of each subscriber", 2)
+    renames, names = Renames(base, report), list(base.obligations)
+    for _ in range(300):
+        comparer, expected_resolved = IssueComparer(renames), set()
+        old_blockers, blockers = (draw_blockers(rng, names[:6]) for _ in range(2))
+        for name in names:
+            old = replace(base.obligations[name], blockers=old_blockers)
+            new = replace(report.obligations[name], blockers=blockers)
+            base_issues = issues.list_base_issues(old, new, renames)
+            expected = issues.compare_issues(base_issues, new, renames)
+            resolved = issues.list_resolved_issues(base_issues, new, renames)
+            expected_resolved.update(resolved)
+            changes, has_resolved_issue = comparer.compare_obligations(old, new, ())
+            assert has_resolved_issue == bool(resolved)
+            for member, items in vars(expected).items():
+                assert sorted(getattr(changes, member), key=repr) == sorted(items, key=repr)
+        assert set(comparer.iter_resolved_issues()) == expected_resolved
