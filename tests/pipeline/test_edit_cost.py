@@ -135,7 +135,6 @@ def test_work_of_an_edit_does_not_grow_with_the_company(operation, monkeypatch):
     assert large_bytes <= 2 * small_bytes
 
 
-@pytest.mark.xfail(strict=True, reason="In the larger company, further forms repeat the lints.")
 def test_lint_queries_of_an_edit_do_not_grow_with_the_company(monkeypatch):
     monkeypatch.setattr(forked_queries, "TRIAL_SECONDS", math.inf)
     small, large = (count_work(scale, "SUBSCRIBER")[0]["lint queries"] for scale in SCALES)

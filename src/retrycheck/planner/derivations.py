@@ -2,13 +2,15 @@
 
 import itertools
 import operator
-from collections.abc import Generator, Iterator, Set
+from collections.abc import Collection, Generator, Iterator, Sequence, Set
 from typing import NamedTuple
 
-from retrycheck.lints.queries import Query, ServiceQueries
-from retrycheck.planner.forked_queries import QueryJob
-from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.lints.queries import ServiceQueries
+from retrycheck.lints.registry import ANALYSES
+from retrycheck.planner.forked_queries import FormQueries, QueryJob
 from retrycheck.relations.projections import Subject
+
+_NEW_QUERY_SECONDS = 0.0002
 
 
 class Derivation(NamedTuple):
@@ -23,6 +25,34 @@ class Derivation(NamedTuple):
     query_reads: Set[Subject] = frozenset()
 
 
+class LintedService(NamedTuple):
+    """The operations of a service to lint in one form, and the `changes` since `derivation`."""
+
+    operations: Collection[str]
+    derivation: Derivation
+    changes: set[Subject]
+
+
+def iter_query_jobs(forms: Sequence[LintedService]) -> Iterator[QueryJob]:
+    """Yield the queries that a form lacks, and those that have read one of its changes."""
+    for name in dict.fromkeys(name for form in forms for name in form.operations):
+        known = [
+            form.derivation.queries.get(name, ()) if name in form.operations else ()
+            for form in forms
+        ]
+        indexes, seconds = list[tuple[int, int]](), 0.0
+        for form_index, (operations, _, changes) in enumerate(forms):
+            if name in operations and not known[form_index]:
+                indexes += ((form_index, index) for index in range(len(ANALYSES)))
+                seconds += _NEW_QUERY_SECONDS * len(ANALYSES)
+            for index, query in enumerate(known[form_index] if changes else ()):
+                if not changes.isdisjoint(query.reads):
+                    indexes.append((form_index, index))
+                    seconds += query.seconds
+        if indexes:
+            yield QueryJob(name, indexes, known, seconds)
+
+
 def select_readers(
     derivations: dict[str, Derivation], member: str, changes: set[Subject]
 ) -> Iterator[str]:
@@ -32,23 +62,27 @@ def select_readers(
 
 
 def update_queries(
-    profile: ServiceProfile,
-    old: Derivation,
+    forms: Sequence[LintedService],
     jobs: list[QueryJob],
-    results: Iterator[list[Query] | None],
-) -> Generator[None, None, Derivation]:
-    """`results` continues with those of `jobs`."""
-    queries = {name: old.queries.get(name, ()) for name in profile.footprints}
-    reads = set[Subject]()
+    results: Iterator[FormQueries | None],
+) -> Generator[None, None, list[Derivation]]:
+    """Return the derivation of one service in each form. `results` continues with its `jobs`."""
+    old = [form.derivation for form in forms]
+    queries = [{n: form.derivation.queries.get(n, ()) for n in form.operations} for form in forms]
+    reads = [set[Subject]() for _ in forms]
     for job in jobs:
         while (found := next(results)) is None:
             yield None
-        updated = dict(enumerate(queries[job.operation])) | dict(
-            zip(job.indexes, found, strict=True)
-        )
-        queries[job.operation] = tuple(updated.values())
-        pairs = zip(found, job.old_reads, strict=True)
-        reads.update(*(query.reads for query, known in pairs if query.reads is not known))
+        for form, index in job.indexes:
+            query, known = found[form][index], job.known[form]
+            queries[form][job.operation] = tuple(found[form])
+            if not known or query.reads is not known[index].reads:
+                reads[form].update(query.reads)
         yield None
-    all_reads = old.query_reads if reads <= old.query_reads else reads.union(old.query_reads)
-    return old._replace(queries=queries, query_reads=all_reads)
+    return [
+        each._replace(
+            queries=own_queries,
+            query_reads=each.query_reads if added <= each.query_reads else added | each.query_reads,
+        )
+        for each, own_queries, added in zip(old, queries, reads, strict=True)
+    ]

@@ -9,14 +9,15 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
 from functools import partial, reduce
 from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
 from retrycheck.analysis.cell_accesses import get_assignments
-from retrycheck.analysis.footprints import get_input_channel
-from retrycheck.model.declarations import Model, Service, Table
+from retrycheck.analysis.footprints import Channel, get_input_channel
+from retrycheck.model.declarations import Service, Table
 from retrycheck.model.expressions import (
     Binary,
     BinaryOperator,
@@ -29,6 +30,7 @@ from retrycheck.model.expressions import (
     iter_conjuncts,
     iter_nodes,
 )
+from retrycheck.model.linking.indexes import update_entries
 from retrycheck.model.rewriting import map_blocks, replace_operands, substitute_operands
 from retrycheck.model.steps import (
     If,
@@ -42,6 +44,7 @@ from retrycheck.model.steps import (
     iter_steps,
     map_steps,
 )
+from retrycheck.planner.written_models import WrittenModel, find_edited_services, update_services
 from retrycheck.relations.index import ModelIndex
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.values import compute_digest
@@ -52,31 +55,35 @@ _FALSE = Constant(False)
 _FOLDED_SERVICES = WeakKeyDictionary[ServiceProfile, Service | None]()
 
 
-def fold_statements(source: ModelIndex, _previous: Model | None) -> Model | None:
-    """Return `None` if every statement has that spelling."""
-    folded = {}
-    for name, profile in source.profiles.items():
+@dataclass(frozen=True, eq=False)
+class FoldedModel(WrittenModel):
+    """`requests` has the channels of the changed requests, for each changed service."""
+
+    requests: dict[str, list[Channel]]
+
+
+def fold_statements(source: ModelIndex, previous: FoldedModel | None) -> FoldedModel:
+    """The lints run for the services that change, and for the callers of a changed operation."""
+    model, services = source.model, dict[str, Service | None]()
+    changes = dict[str, list[Channel] | None]()
+    for name in find_edited_services(previous, model):
+        services[name], changes[name] = model.services.get(name), None
+        if (profile := source.profiles.get(name)) is None:
+            continue
         if profile not in _FOLDED_SERVICES:
-            _FOLDED_SERVICES[profile] = _fold_service(
-                normalize_service(source.model.services[name])
-            )
+            _FOLDED_SERVICES[profile] = _fold_service(normalize_service(model.services[name]))
         if (service := _FOLDED_SERVICES[profile]) is not None:
-            folded[name] = service
-    return replace(source.model, services=source.model.services | folded) if folded else None
-
-
-def select_folded_services(source: ModelIndex, written: Model) -> set[str]:
-    """Return the services that `written` changes, and the callers of a changed operation."""
-    declared = source.model.services
-    names = {name for name, service in written.services.items() if service is not declared[name]}
-    channels = {
-        get_input_channel(operation)
-        for name in names
-        for operation in written.services[name].operations.values()
-        if operation.kind == "request"
-        and operation is not declared[name].operations[operation.name]
-    }
-    return names.union(*(source.sending_services.get(channel, ()) for channel in channels))
+            services[name] = service
+            changes[name] = [
+                get_input_channel(operation)
+                for operation in service.operations.values()
+                if operation.kind == "request"
+                and operation is not model.services[name].operations[operation.name]
+            ]
+    requests = update_entries(previous.requests if previous else {}, changes)
+    callers = (source.sending_services.get(c, ()) for group in requests.values() for c in group)
+    written = replace(model, services=update_services(previous, services))
+    return FoldedModel(model, written, set(requests).union(*callers), requests)
 
 
 def _fold_service(service: Service) -> Service | None:

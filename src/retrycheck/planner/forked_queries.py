@@ -5,14 +5,13 @@ import gc
 import itertools
 import math
 import pickle
+import time
 from collections import deque
-from collections.abc import Collection, Generator, Iterator, Sequence
+from collections.abc import Collection, Generator, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from retrycheck.forks import poll_forks
-from retrycheck.lints.queries import Query, ServiceQueries, run_query
-from retrycheck.lints.registry import ANALYSES
-from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.lints.queries import Query, run_query
 from retrycheck.relations.projections import Subject, intern_subjects
 from retrycheck.relations.views import DerivedRelations
 from retrycheck.schema.requirements import get_service_name
@@ -23,60 +22,99 @@ TRIAL_SECONDS = 0.1
 _SECONDS_PER_FORK = 0.15
 _MAX_FORK_COUNT = 8
 _MIN_BATCH_COUNT = 8 * _MAX_FORK_COUNT
-_NEW_QUERY_SECONDS = 0.0002
 _POLL_SECONDS = 0.005
+# A query leaves mostly cyclic garbage, and a planner defers its other collections.
+_MAX_YOUNG_OBJECT_COUNT = 100_000
+
+# For each form of the model, a query for each of `ANALYSES`, or none if it is not linted there.
+FormQueries = Sequence[Sequence[Query]]
 
 
 class QueryJob(NamedTuple):
-    """The queries `indexes` of `operation`, what each has read, and their expected time."""
+    """The queries of `operation` to run, by the index of the form and that of the analysis.
+
+    `known` has its queries before the edit, and `seconds` the expected time. Form 0 is the declared
+    model.
+    """
 
     operation: str
-    indexes: Sequence[int]
-    old_reads: Sequence[tuple[Subject, ...]]
+    indexes: Sequence[tuple[int, int]]
+    known: FormQueries
     seconds: float
 
 
-def iter_query_jobs(
-    profile: ServiceProfile, old: ServiceQueries, changes: set[Subject]
-) -> Iterator[QueryJob]:
-    """Yield the queries that `old` lacks, and those that have read one of `changes`."""
-    for name in profile.footprints:
-        if (queries := old.get(name)) is None:
-            count = len(ANALYSES)
-            yield QueryJob(name, range(count), [()] * count, _NEW_QUERY_SECONDS * count)
-        elif indexes := [
-            i for i, q in enumerate(queries) if changes and not changes.isdisjoint(q.reads)
-        ]:
-            reads = [queries[index].reads for index in indexes]
-            yield QueryJob(name, indexes, reads, sum(queries[index].seconds for index in indexes))
+class _Runner:
+    """A form takes over a query of the declared model if all that it has read is equal."""
+
+    def __init__(self, forms: Sequence[DerivedRelations]) -> None:
+        self._forms = forms
+        self._young_count, self._is_frozen = gc.get_count()[0], False
+
+    def run_job(self, job: QueryJob) -> list[Query | None]:
+        """Return a query for each of `job.indexes`. `None` stands for the declared model's."""
+        declared, queries = dict(enumerate(job.known[0])), list[Query | None]()
+        for form, index in job.indexes:
+            derived = self._forms[form]
+            if form and index in declared and derived.equals_original(declared[index].reads):
+                queries.append(None)
+                continue
+            queries.append(
+                query := run_query(derived, job.operation, index, _get_reads(job, form, index))
+            )
+            if not form:
+                declared[index] = query
+        if gc.get_count()[0] - self._young_count > _MAX_YOUNG_OBJECT_COUNT:
+            gc.collect(0)
+            self._young_count = 0
+        return queries
+
+    def encode_batch(self, jobs: Iterable[QueryJob]) -> bytes:
+        """Call it in a fork. Empty reads stand for the known ones."""
+        if not self._is_frozen:
+            gc.freeze()  # A collection would copy the pages of the parent.
+            self._young_count, self._is_frozen = 0, True
+        # A later edit finds the queries to repeat through the entries that they have read.
+        for derived in self._forms:
+            derived.take_new_entries()
+        queries = [
+            [
+                query._replace(reads=())
+                if query and query.reads is _get_reads(job, *indexes)
+                else query
+                for query, indexes in zip(self.run_job(job), job.indexes, strict=True)
+            ]
+            for job in jobs
+        ]
+        return pickle.dumps((queries, [derived.take_new_entries() for derived in self._forms]))
+
+    def decode_batch(self, jobs: Iterable[QueryJob], content: bytes) -> Iterator[FormQueries]:
+        batch_queries, entries = pickle.loads(content)
+        for derived, own_entries in zip(self._forms, entries, strict=True):
+            derived.adopt_entries(own_entries)
+        for job, queries in zip(jobs, batch_queries, strict=True):
+            restored = (
+                query and query._replace(reads=intern_subjects(query.reads) or _get_reads(job, *at))
+                for query, at in zip(queries, job.indexes, strict=True)
+            )
+            yield _merge_queries(job, restored)
+
+
+def _get_reads(job: QueryJob, form: int, index: int) -> tuple[Subject, ...]:
+    return job.known[form][index].reads if job.known[form] else ()
+
+
+def _merge_queries(job: QueryJob, queries: Iterable[Query | None]) -> FormQueries:
+    merged = [dict(enumerate(known)) for known in job.known]
+    for (form, index), query in zip(job.indexes, queries, strict=True):
+        merged[form][index] = query or merged[0][index]
+    return [tuple(each.values()) for each in merged]
 
 
 def iter_query_results(
-    derived: DerivedRelations, jobs: Sequence[QueryJob]
-) -> Generator[list[Query] | None, None, None]:
-    """Yield the queries of each of `jobs`, and `None` while it waits for them."""
-
-    def run_queries(job: QueryJob) -> list[Query]:
-        pairs = zip(job.indexes, job.old_reads, strict=True)
-        return [run_query(derived, job.operation, index, reads) for index, reads in pairs]
-
-    def encode_queries(index: int) -> bytes:
-        if not gc.isenabled():
-            # A cold planner defers collections, but a query creates mostly garbage.
-            gc.freeze()
-            gc.enable()
-        # A later edit finds the queries to repeat through the entries that they have read.
-        derived.take_new_entries()
-        # Empty reads stand for the old ones.
-        queries = [
-            [
-                query._replace(reads=()) if query.reads is old else query
-                for query, old in zip(run_queries(job), job.old_reads, strict=True)
-            ]
-            for job in batches[index]
-        ]
-        return pickle.dumps((queries, derived.take_new_entries()))
-
+    forms: Sequence[DerivedRelations], jobs: Sequence[QueryJob]
+) -> Generator[FormQueries | None, None, None]:
+    """Yield all queries of the operation of each of `jobs`, and `None` while it waits for them."""
+    runner = _Runner(forms)
     # A query is often much faster than it was, as more is memoized. The first jobs show how much.
     spent_seconds, expected_seconds, later_seconds = 0.0, 0.0, sum(job.seconds for job in jobs)
     pending = deque(jobs)
@@ -85,30 +123,30 @@ def iter_query_results(
         or spent_seconds < TRIAL_SECONDS
         or later_seconds * spent_seconds < MIN_FORKED_SECONDS * expected_seconds
     ):
-        queries = run_queries(job := pending.popleft())
-        spent_seconds += sum(query.seconds for query in queries)
-        expected_seconds, later_seconds = (
-            expected_seconds + job.seconds,
-            later_seconds - job.seconds,
-        )
-        yield queries
+        start_time, job = time.thread_time(), pending.popleft()
+        queries = runner.run_job(job)
+        spent_seconds += time.thread_time() - start_time
+        expected_seconds += job.seconds
+        later_seconds -= job.seconds
+        yield _merge_queries(job, queries)
     if not (batches := _split_jobs(pending)):
         return
     seconds = later_seconds * spent_seconds / expected_seconds if expected_seconds else math.inf
     fork_count = max(2, int(min(_MAX_FORK_COUNT, seconds / _SECONDS_PER_FORK)))
-    results = poll_forks(encode_queries, len(batches), _POLL_SECONDS, max_process_count=fork_count)
+    results = poll_forks(
+        lambda index: runner.encode_batch(batches[index]),
+        len(batches),
+        _POLL_SECONDS,
+        max_process_count=fork_count,
+    )
     with contextlib.closing(results):
         for batch in batches:
             while (content := next(results)) is None:
                 yield None
-            if not content:
-                yield from map(run_queries, batch)
-                continue
-            batch_queries, entries = pickle.loads(content)
-            derived.adopt_entries(entries)
-            for job, queries in zip(batch, batch_queries, strict=True):
-                pairs = zip(queries, job.old_reads, strict=True)
-                yield [q._replace(reads=intern_subjects(q.reads) or old) for q, old in pairs]
+            if content:
+                yield from runner.decode_batch(batch, content)
+            else:
+                yield from (_merge_queries(job, runner.run_job(job)) for job in batch)
 
 
 def _split_jobs(jobs: Collection[QueryJob]) -> list[list[QueryJob]]:

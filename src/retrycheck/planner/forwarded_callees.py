@@ -5,7 +5,8 @@ also run on this form. It keeps all step indexes. The name of each copy has its 
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Hashable, Mapping
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -13,9 +14,16 @@ from retrycheck.analysis.footprints import Channel, is_input_function
 from retrycheck.model.declarations import Model, Operation, Service
 from retrycheck.model.expressions import Expression, InputField
 from retrycheck.model.intent import OperationCounts
+from retrycheck.model.linking.indexes import update_entries
 from retrycheck.model.rewriting import map_count_expressions, replace_operands, substitute_operands
 from retrycheck.model.steps import Call, map_steps
 from retrycheck.model.type_channels import add_type_suffix, remove_type_suffixes
+from retrycheck.planner.written_models import (
+    WrittenModel,
+    find_edited_services,
+    map_subject_facts,
+    update_services,
+)
 from retrycheck.relations.index import ModelIndex
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.skipped_work import can_do_work
@@ -24,53 +32,73 @@ from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import compute_digest
 
 
-def write_callees_as_subscribers(source: ModelIndex, previous: Model | None) -> Model | None:
-    """Return `None` if no subscriber forwards. An unchanged service is that of `previous`."""
+@dataclass(frozen=True, eq=False)
+class ForwardedModel(WrittenModel):
+    """`calls` has the forwarding calls by service and subscriber, also of callees with lists.
+
+    `keys` has, for each rewritten service, all that it was written from, and `copies` the name of
+    the copy of each subscriber's callee.
+    """
+
+    calls: dict[str, dict[str, Call]]
+    keys: dict[str, Hashable]
+    copies: dict[str, str]
+
+
+def write_callees_as_subscribers(
+    source: ModelIndex, previous: ForwardedModel | None
+) -> ForwardedModel:
+    """The lints run for the services that change, and those that send them a forwarded message."""
     model = source.model
+    edited = find_edited_services(previous, model)
+    has_externals = previous and previous.declared.externals is model.externals
+    all_calls = update_entries(
+        previous.calls if previous else {},
+        {
+            name: _map_forwarding_calls(model, source.profiles.get(name)) or None
+            for name in (edited if has_externals else edited.union(model.services))
+        },
+    )
     calls = {
         name: call
-        for profile in source.profiles.values()
-        for names in profile.subscribers.values()
-        for name in names
-        if (call := _find_forwarding_call(model, profile, name))
+        for group in all_calls.values()
+        for name, call in group.items()
+        if not model.get_operation(call.target).input.lists
     }
-    if not calls:
-        return None
     by_service = defaultdict[str, dict[str, Call]](dict)
     for name, call in sorted(calls.items()):
         for operation in (name, call.target):
             by_service[get_service_name(operation)][name] = call
-    services = dict(model.services)
+    old_keys, keys = previous.keys if previous else {}, dict[str, Hashable]()
+    services = {name: model.services.get(name) for name in edited | (old_keys.keys() - by_service)}
     for name, own_calls in by_service.items():
-        callees = {call.target for call in own_calls.values()}
+        service, callees = model.services[name], {call.target for call in own_calls.values()}
         removed = sorted(each for each in callees if _has_only_callers(source, each, calls))
-        callers = [replace(model.get_operation(each), steps=()) for each in own_calls]
-        digest = compute_digest((services[name].digest, own_calls, callers, removed))
-        known = previous.services.get(name) if previous else None
-        if known is None or known.digest != digest:
-            known = replace(
-                _convert_service(model, services[name], own_calls, removed), digest=digest
-            )
-        services[name] = known
-    facts = dict(model.facts)
-    for (section, name, attribute), value in model.facts.items():
-        if section == "operations" and name in calls:
-            facts[section, add_type_suffix(calls[name].target, name), attribute] = value
-    return replace(model, services=services, facts=facts)
-
-
-def select_affected_services(source: ModelIndex, written: Model) -> set[str]:
-    """Return the services that `written` changes, and those that send them a forwarded message."""
-    names = {
-        n for n, service in written.services.items() if service is not source.model.services[n]
-    }
-    channels = {
-        Channel(operation.topic, is_topic=True)
-        for name in names
-        for operation in written.services[name].operations.values()
-        if operation.topic and operation.name not in source.model.services[name].operations
-    }
-    return names.union(*(source.sending_services.get(channel, ()) for channel in channels))
+        digests = [(each, model.services[get_service_name(each)].digest) for each in own_calls]
+        keys[name] = (service.digest, *digests, *removed)
+        if name in edited or keys[name] != old_keys.get(name):
+            callers = [replace(model.get_operation(each), steps=()) for each in own_calls]
+            digest = compute_digest((service.digest, own_calls, callers, removed))
+            known = previous.model.services.get(name) if previous else None
+            if known is None or known.digest != digest:
+                known = replace(_convert_service(model, service, own_calls, removed), digest=digest)
+            services[name] = known
+    copies = {name: add_type_suffix(call.target, name) for name, call in calls.items()}
+    if previous and previous.declared.facts is model.facts and previous.copies == copies:
+        facts = previous.model.facts
+    else:
+        facts = update_entries(
+            model.facts,
+            {
+                ("operations", copy, attribute): value
+                for name, copy in copies.items()
+                for attribute, value in map_subject_facts(model.facts, "operations", name).items()
+            },
+        )
+    topics = {model.get_operation(name).topic or "" for name in calls}
+    senders = (source.sending_services.get(Channel(topic, True), ()) for topic in topics)
+    written = replace(model, services=update_services(previous, services), facts=facts)
+    return ForwardedModel(model, written, set(keys).union(*senders), all_calls, keys, copies)
 
 
 def restore_caller_path(path: FactPath) -> FactPath:
@@ -78,6 +106,15 @@ def restore_caller_path(path: FactPath) -> FactPath:
     section, name, attribute = path
     suffix = name.removeprefix(remove_type_suffixes(name))
     return section, suffix[1:-1] or name, attribute
+
+
+def _map_forwarding_calls(model: Model, profile: ServiceProfile | None) -> dict[str, Call]:
+    return {
+        name: call
+        for names in (profile.subscribers.values() if profile else ())
+        for name in names
+        if profile and (call := _find_forwarding_call(model, profile, name))
+    }
 
 
 def _find_forwarding_call(model: Model, profile: ServiceProfile, name: str) -> Call | None:
@@ -89,9 +126,8 @@ def _find_forwarding_call(model: Model, profile: ServiceProfile, name: str) -> C
     work = [step for step in profile.footprints[name].steps if can_do_work(step, model.externals)]
     if len(work) != 1 or not isinstance(call := work[0], Call) or not call.calls_operation:
         return None
-    callee = model.get_operation(call.target)
     is_unconditional = not profile.get_data_flow(name).list_dependencies(call)
-    has_fields = all(map(is_input_function, call.values.values())) and not callee.input.lists
+    has_fields = all(map(is_input_function, call.values.values()))
     return call if is_unconditional and has_fields else None
 
 

@@ -20,13 +20,18 @@ from retrycheck.lints.queries import (
 from retrycheck.model.declarations import Model, Service
 from retrycheck.model.linking.indexes import find_replaced_keys
 from retrycheck.model.lists import is_padding
-from retrycheck.planner.derivations import Derivation, select_readers, update_queries
-from retrycheck.planner.forked_queries import iter_query_jobs, iter_query_results
+from retrycheck.planner.derivations import (
+    Derivation,
+    LintedService,
+    iter_query_jobs,
+    select_readers,
+    update_queries,
+)
+from retrycheck.planner.forked_queries import iter_query_results
 from retrycheck.planner.typed_hazards import (
     FORMS,
-    TypedPlan,
-    build_typed_plan,
-    find_changed_services,
+    FormState,
+    FormUpdate,
 )
 from retrycheck.premises.checks import Check, Layers, SharedSlice
 from retrycheck.premises.composed_checks import ComposedCheck
@@ -223,7 +228,7 @@ class RunPlan:
     services: dict[str, ServicePlan] = field(default_factory=dict)
     derivations: dict[str, Derivation] = field(default_factory=dict)
     settling_ids: dict[str, set[str]] = field(default_factory=dict)
-    forms: tuple[TypedPlan | None, ...] = (None,) * len(FORMS)
+    forms: tuple[FormState, ...] = (FormState(),) * len(FORMS)
 
     def list_member_services(self, premise: Premise) -> Collection[str]:
         channel = premise.channel
@@ -285,9 +290,10 @@ class Planner:
         changes = find_changes(parent.index.relations, index.relations) if parent else set()
         derived = DerivedRelations(index.relations, parent.derived if parent else None, changes)
         parent = parent or RunPlan(index, options, derived)
-        forms = []
-        for form, previous in zip(FORMS, parent.forms, strict=True):
-            forms.append((yield from build_typed_plan(form, index, previous)))
+        forms = list[FormUpdate]()
+        for form, state in zip(FORMS, parent.forms, strict=True):
+            forms.append(FormUpdate(form, index, derived, changes, state))
+            yield None
         plan = RunPlan(
             index,
             options,
@@ -295,29 +301,32 @@ class Planner:
             parent.services.copy(),
             parent.derivations.copy(),
             parent.settling_ids.copy(),
-            tuple(forms),
+            tuple(FormState(form.written, form.plan) for form in forms),
         )
         # The contexts of `stale` are built again, and only the lints of the others in `names`.
         stale = model.services.keys() - (parent.services if parent.options == options else ())
         stale.update(select_readers(parent.derivations, "context_reads", changes))
-        stale.update(*map(find_changed_services, parent.forms, forms))
         names = stale.union(select_readers(parent.derivations, "query_reads", changes))
+        names.update(*(form.names for form in forms))
+        lints = {
+            name: [_begin_lints(index, parent, changes, name)]
+            + [form.begin_service(name) for form in forms]
+            for name in names
+        }
         for name in names:
             plan.services.pop(name, None)
             plan.derivations.pop(name, None)
         for name in stale:
             plan.settling_ids.pop(name, None)
-        profiles = index.relations.profiles
-        ordered = _sort_services(index, names & profiles.keys())
-        old = {name: parent.derivations.get(name, Derivation()) for name in ordered}
-        jobs = {
-            name: list(iter_query_jobs(profiles[name], each.queries, changes & each.query_reads))
-            for name, each in old.items()
-        }
-        results = iter_query_results(derived, [job for group in jobs.values() for job in group])
+        ordered = _sort_services(index, names & index.profiles.keys())
+        jobs = {name: list(iter_query_jobs(lints[name])) for name in ordered}
+        results = iter_query_results(
+            [derived, *(form.plan.derived if form.plan else derived for form in forms)],
+            [job for group in jobs.values() for job in group],
+        )
         self._active_plans.append(plan)
         try:
-            edited = replaced & stale & old.keys() & parent.services.keys()
+            edited = replaced & stale & jobs.keys() & parent.services.keys()
             drafts = {
                 name: _build_draft(plan, name)
                 for name in (edited if len(edited) <= _MAX_DRAFT_COUNT else ())
@@ -326,9 +335,17 @@ class Planner:
                 self._get_service_plan(plan, name, context, parent.services[name].context.hazards)
                 for name, (context, _) in drafts.items()
             ]
-            for name, derivation in old.items():
-                updated = yield from update_queries(profiles[name], derivation, jobs[name], results)
-                if name in stale or _have_other_hazards(derivation.queries, updated.queries):
+            for name in ordered:
+                updated, *others = yield from update_queries(lints[name], jobs[name], results)
+                are_changed = [
+                    f.finish_service(name, d) for f, d in zip(forms, others, strict=True)
+                ]
+                old = lints[name][0].derivation
+                if (
+                    name in stale
+                    or any(are_changed)
+                    or _have_other_hazards(old.queries, updated.queries)
+                ):
                     draft = drafts.get(name) or _build_draft(plan, name)
                     self._plan_service(plan, name, draft, updated)
                 else:
@@ -379,7 +396,7 @@ class Planner:
         context, reads = draft
         view, profile = create_view(plan.derived, reads), plan.index.profiles[name]
         hazards = collect_hazards(view, profile, derivation.queries)
-        for form in filter(None, plan.forms):
+        for form in filter(None, (state.plan for state in plan.forms)):
             hazards = merge_hazards((*hazards, *form.hazards.get(name, ())))
         plan.services[name] = self._get_service_plan(plan, name, context, hazards)
         plan.derivations[name] = derivation._replace(context_reads=reads)
@@ -454,6 +471,14 @@ def _iter_service_batches(index: ModelIndex) -> Iterator[list[str]]:
 def _count_steps(profile: ServiceProfile) -> int:
     """Return the number of steps of the longest operation."""
     return max((len(footprint.steps) for footprint in profile.footprints.values()), default=0)
+
+
+def _begin_lints(
+    index: ModelIndex, parent: RunPlan, changes: set[Subject], name: str
+) -> LintedService:
+    profile = index.relations.profiles.get(name)
+    known = parent.derivations.get(name, Derivation())
+    return LintedService(profile.footprints if profile else (), known, changes & known.query_reads)
 
 
 def _have_other_hazards(old: ServiceQueries, new: ServiceQueries) -> bool:

@@ -1,7 +1,10 @@
 """Builds the model in which each type of message or request has a channel of its own."""
 
+import itertools
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from typing import TypeVar
 from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
@@ -12,6 +15,7 @@ from retrycheck.analysis.selectors import Selector, find_selector
 from retrycheck.model.declarations import Message, Model, Operation, Service
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.intent import OperationCounts
+from retrycheck.model.linking.indexes import find_changed_facts, update_entries, update_sorted
 from retrycheck.model.rewriting import map_count_expressions
 from retrycheck.model.steps import Let, get_step_target, iter_steps
 from retrycheck.model.type_channels import (
@@ -24,37 +28,148 @@ from retrycheck.model.type_channels import (
     split_operation,
     split_topics,
 )
-from retrycheck.relations.index import ModelIndex
+from retrycheck.planner.written_models import (
+    WrittenModel,
+    find_edited_services,
+    map_subject_facts,
+    update_services,
+)
+from retrycheck.relations.index import ModelIndex, list_replaced_keys
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.facts import FactPath, FactValue
+from retrycheck.schema.identity_memo import memoize_by_identity
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import compute_digest
 
+_K = TypeVar("_K")
+_V = TypeVar("_V")
 _SELECTORS = WeakKeyDictionary[ServiceProfile, list[tuple[Channel, Selector]]]()
+_LINTED_OPERATIONS = WeakKeyDictionary[ServiceProfile, Collection[str]]()
+# The facts of the channels or handlers of one topic or service. `None` deletes a fact.
+_TypedFacts = dict[FactPath, FactValue | None]
 
 
-def split_model(source: ModelIndex, previous: Model | None) -> Model | None:
-    """Return `None` if no channel has types. Unchanged services of `previous` are reused."""
-    model, services = source.model, {}
-    if not (messages := _map_typed_channels(source)):
-        return None
-    for name, service in model.services.items():
-        used = {c: messages[c] for c in sorted(messages.keys() & source.profiles[name].channels)}
-        digest = compute_digest((service.digest, list(used.items()))) if used else service.digest
-        known = previous.services.get(name) if previous and used else None
-        if known is None or known.digest != digest:
-            known = _split_service(service, used, digest) if used else service
-        services[name] = known
-    topics = split_topics({c.name: message for c, message in messages.items() if c.is_topic})
-    open_topics = (n for n in topics if remove_type_suffixes(n) in model.intent.open_topics)
-    return replace(
+@dataclass(frozen=True, eq=False)
+class SplitModel(WrittenModel):
+    """`messages` has the channels with types, and `typed_topics` those with declared `messages`.
+
+    `handlers` has, for each split service, the input of each handler of one type. `topics` and
+    `selectors` are by declared name, and `facts` by a section and the name of a topic or service.
+    """
+
+    typed_topics: dict[Channel, Message]
+    selectors: dict[str, list[tuple[Channel, Selector]]]
+    messages: dict[Channel, Message]
+    topics: dict[str, dict[str, Message]]
+    handlers: dict[str, dict[str, Message]]
+    facts: dict[tuple[str, str], _TypedFacts]
+
+
+def split_model(source: ModelIndex, previous: SplitModel | None) -> SplitModel:
+    """A selector only splits a receiver, which few lints of other services would notice."""
+    model, edited = source.model, find_edited_services(previous, source.model)
+    old = previous or SplitModel(model, model, set(), {}, {}, {}, {}, {}, {})
+    has_topics = previous is not None and old.declared.topics is model.topics
+    typed_topics = old.typed_topics if has_topics else _map_typed_topics(model)
+    profiles = source.relations.profiles
+    selectors = update_sorted(
+        old.selectors,
+        {n: (n in profiles and _list_selectors(profiles[n])) or None for n in edited},
+    )
+    messages = typed_topics | _map_selected_channels(source, selectors.values())
+    channels: list[Channel] = list_replaced_keys(old.messages, messages)
+    services, handlers = dict[str, Service | None](), dict[str, dict[str, Message] | None]()
+    for name in edited.union(*(_list_channel_users(source, channel) for channel in channels)):
+        services[name], handlers[name] = (service := model.services.get(name)), None
+        if service and (own := sorted(messages.keys() & source.profiles[name].channels)):
+            used = {channel: messages[channel] for channel in own}
+            digest = compute_digest((service.digest, list(used.items())))
+            known = old.model.services.get(name)
+            if known is None or known.digest != digest:
+                known = _split_service(service, used, digest)
+            services[name] = known
+            handlers[name] = {
+                n: o.input for n, o in known.operations.items() if get_message_type(o)
+            }
+    names = [channel.name for channel in channels if channel.is_topic]
+    split = {
+        n: split_topics({n: m}) if (m := messages.get(Channel(n, True))) else None for n in names
+    }
+    topics, all_handlers = update_entries(old.topics, split), update_entries(old.handlers, handlers)
+    owners = {("topics", name) for name in names} | {("operations", name) for name in handlers}
+    owners.update(map(_get_fact_owner, find_changed_facts(old.declared.facts, model.facts)))
+    inputs = {"topics": topics, "operations": all_handlers}
+    changes = {
+        owner: own_facts or None
+        for owner in owners
+        if (own_inputs := inputs.get(owner[0])) is not None
+        for own_facts in [_narrow_facts(model, owner[0], own_inputs.get(owner[1], {}))]
+        if repr(own_facts) != repr(old.facts.get(owner, {}))
+    }
+    typed_facts, facts = update_entries(old.facts, changes), old.model.facts
+    if changes or old.declared.facts is not model.facts:
+        facts = update_entries(model.facts, _join_mappings(typed_facts.values()))
+    all_topics = old.model.topics
+    if names or not has_topics:
+        all_topics = update_entries(model.topics, _join_mappings(topics.values()))
+    open_topics = [each for name in model.intent.open_topics for each in topics.get(name, ())]
+    written = replace(
         model,
-        topics=model.topics | topics,
-        services=services,
-        facts=_split_facts(model.facts, services.values(), topics),
+        topics=all_topics,
+        services=update_services(previous, services),
+        facts=facts,
         intent=replace(
             model.intent, open_topics=tuple(sorted((*model.intent.open_topics, *open_topics)))
         ),
     )
+    linted = set(model.services if typed_topics else all_handlers)
+    return SplitModel(
+        model, written, linted, typed_topics, selectors, messages, topics, all_handlers, typed_facts
+    )
+
+
+def select_split_operations(declared: ServiceProfile, written: ServiceProfile) -> Collection[str]:
+    """Return the operations of `written` but for the copies that another one stands for.
+
+    The selector of one subscriber splits all subscribers of its topic. Those copies of an operation
+    are linted once whose steps are equal, beside equal steps of the peers on that topic. If it has
+    the declared steps, and no peer has changed, only the declared operation is linted.
+    """
+    if written not in _LINTED_OPERATIONS:
+        copies = defaultdict[str, dict[str, Operation]](dict)
+        for name, handler in written.service.operations.items():
+            copies[remove_type_suffixes(name)][get_message_type(handler)] = handler
+        names = {each for name in copies for each in _iter_distinct_copies(declared, copies, name)}
+        _LINTED_OPERATIONS[written] = {name: None for name in written.footprints if name in names}
+    return _LINTED_OPERATIONS[written]
+
+
+def _iter_distinct_copies(
+    declared: ServiceProfile, copies: Mapping[str, Mapping[str, Operation]], name: str
+) -> Iterator[str]:
+    """`copies` has the handlers of each declared operation by type."""
+    operations, footprint = declared.service.operations, declared.footprints[name]
+    if len(copies[name]) == 1 or list_message_types(operations[name].input):
+        yield from (handler.name for handler in copies[name].values())
+        return
+    peers = [
+        other
+        for other, each in declared.footprints.items()
+        if other != name and not footprint.accessed_tables.isdisjoint(each.accessed_tables)
+    ]
+    if all(len(copies[peer]) == 1 for peer in peers) and all(
+        handler.steps == operations[each].steps
+        for each in (name, *peers)
+        for handler in copies[each].values()
+    ):
+        return
+    siblings = [n for n in peers if declared.footprints[n].input_channel == footprint.input_channel]
+    variants = list[object]()
+    for message_type, handler in copies[name].items():
+        variant = [handler.steps, *(copies[each][message_type].steps for each in siblings)]
+        if variant not in variants:
+            variants.append(variant)
+            yield handler.name
 
 
 def collect_shared_work(declared: Service, written: Service) -> set[tuple[str, str]]:
@@ -70,19 +185,32 @@ def collect_shared_work(declared: Service, written: Service) -> set[tuple[str, s
     return {key[:2] for key in copies} - own
 
 
-def _map_typed_channels(index: ModelIndex) -> dict[Channel, Message]:
-    """Return the topics with `messages`, and the channels whose receiver has a selector."""
-    topics = index.model.topics
-    messages = {Channel(n, True): each for n, each in topics.items() if list_message_types(each)}
+def _map_typed_topics(model: Model) -> dict[Channel, Message]:
+    return {Channel(n, True): each for n, each in model.topics.items() if list_message_types(each)}
+
+
+def _map_selected_channels(
+    index: ModelIndex, candidates: Iterable[list[tuple[Channel, Selector]]]
+) -> dict[Channel, Message]:
+    """Return the channels whose receiver has one of `candidates` as its selector."""
     selectors: dict[Channel, Selector] = {}
-    for profile in index.relations.profiles.values():
-        for channel, selector in _list_selectors(profile):
-            extended = selectors.copy()
-            if channel not in selectors and _add_selector(index, extended, channel, selector):
-                selectors = extended
-    for channel, selector in selectors.items():
-        messages[channel] = mark_selector(index.relations.get_message(channel), *selector)
-    return messages
+    for channel, selector in itertools.chain.from_iterable(candidates):
+        extended = selectors.copy()
+        if channel not in selectors and _add_selector(index, extended, channel, selector):
+            selectors = extended
+    get_message = index.relations.get_message
+    return {c: _mark_selector(get_message(c), *selector) for c, selector in selectors.items()}
+
+
+_mark_selector = memoize_by_identity(4096)(mark_selector)
+
+
+def _list_channel_users(index: ModelIndex, channel: Channel) -> list[str]:
+    receivers = index.subscribing_services.get(channel.name, ())
+    return [
+        *index.sending_services.get(channel, ()),
+        *(receivers if channel.is_topic else [get_service_name(channel.name)]),
+    ]
 
 
 def _list_selectors(profile: ServiceProfile) -> list[tuple[Channel, Selector]]:
@@ -159,20 +287,24 @@ def _specialize_counts(
     return map_count_expressions(counts, lambda _, v: specialize_expression(handler, message, v))
 
 
-def _split_facts(
-    facts: Mapping[FactPath, FactValue], services: Iterable[Service], topics: Mapping[str, Message]
-) -> dict[FactPath, FactValue]:
-    subjects = defaultdict[tuple[str, str], dict[str, Message]](dict)
-    for name, message in topics.items():
-        subjects["topics", remove_type_suffixes(name)][name] = message
-    for operation in (each for service in services for each in service.operations.values()):
-        if get_message_type(operation):
-            declared_name = remove_type_suffixes(operation.name)
-            subjects["operations", declared_name][operation.name] = operation.input
-    split = dict(facts)
-    for (section, declared_name, attribute), value in facts.items():
-        for name, message in subjects.get((section, declared_name), {}).items():
-            split.pop(path := (section, name, attribute), None)
-            if (narrowed := narrow_fact(value, message)) is not None:
-                split[path] = narrowed
-    return split
+def _get_fact_owner(path: FactPath) -> tuple[str, str]:
+    section, name, _ = path
+    return section, get_service_name(name) if section == "operations" else name
+
+
+def _narrow_facts(model: Model, section: str, inputs: Mapping[str, Message]) -> _TypedFacts:
+    """Return the facts of the topics or handlers of one type each that `inputs` names."""
+    return {
+        (section, name, attribute): narrow_fact(value, message)
+        for name, message in inputs.items()
+        for attribute, value in map_subject_facts(
+            model.facts, section, remove_type_suffixes(name)
+        ).items()
+    }
+
+
+def _join_mappings(mappings: Iterable[Mapping[_K, _V]]) -> dict[_K, _V]:
+    joined = dict[_K, _V]()
+    for mapping in mappings:
+        joined.update(mapping)
+    return joined

@@ -1,9 +1,12 @@
-"""Runs the lints again on forms of the model that show what the declared one hides from them."""
+"""Runs the lints again on forms of the model that show what the declared one hides from them.
 
-import contextlib
-from collections.abc import Callable, Container, Generator
-from dataclasses import dataclass, field
-from typing import NamedTuple
+A form is kept as its differences from the declared model. A query or a derived relation that reads
+none of them is not computed again.
+"""
+
+from collections.abc import Callable, Collection, Container, Set
+from dataclasses import dataclass
+from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -13,114 +16,174 @@ from retrycheck.model.declarations import Model, Service
 from retrycheck.model.linking.indexes import find_replaced_keys
 from retrycheck.model.type_channels import (
     format_type_suffixes,
-    list_message_types,
     remove_type_suffixes,
     restore_edit,
     restore_fact_path,
 )
-from retrycheck.planner.derivations import Derivation, select_readers, update_queries
-from retrycheck.planner.folded_statements import fold_statements, select_folded_services
-from retrycheck.planner.forked_queries import iter_query_jobs, iter_query_results
-from retrycheck.planner.forwarded_callees import (
-    restore_caller_path,
-    select_affected_services,
-    write_callees_as_subscribers,
+from retrycheck.planner.derivations import Derivation, LintedService, select_readers
+from retrycheck.planner.folded_statements import fold_statements
+from retrycheck.planner.forwarded_callees import restore_caller_path, write_callees_as_subscribers
+from retrycheck.planner.split_models import (
+    collect_shared_work,
+    select_split_operations,
+    split_model,
 )
-from retrycheck.planner.split_models import collect_shared_work, split_model
+from retrycheck.planner.written_models import WrittenModel
 from retrycheck.premises.contexts import find_changes
-from retrycheck.relations.index import ModelIndex
+from retrycheck.relations.index import ModelIndex, Relations
 from retrycheck.relations.profiles import ServiceProfile
-from retrycheck.relations.views import DerivedRelations
+from retrycheck.relations.projections import Subject
+from retrycheck.relations.views import DerivedRelations, Original, iter_presence_changes
 from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.slices.values import Hazard, merge_hazards
 
 _PROFILES = WeakValueDictionary[tuple[str, bytes], ServiceProfile]()
 
 
-@dataclass(frozen=True, eq=False)
-class TypedPlan:
-    """`index` is that of the model written out. `hazards` is by service, with declared names."""
-
-    index: ModelIndex
-    derived: DerivedRelations
-    derivations: dict[str, Derivation] = field(default_factory=dict)
-    hazards: dict[str, tuple[Hazard, ...]] = field(default_factory=dict)
+def _list_operations(_declared: ServiceProfile, written: ServiceProfile) -> Collection[str]:
+    return written.footprints
 
 
 class Form(NamedTuple):
-    """`write` gets the model that it returned for the parent, and returns `None` for no change."""
+    """`write` gets what it returned for the parent.
 
-    write: Callable[[ModelIndex, Model | None], Model | None]
-    select_linted_services: Callable[[ModelIndex, Model], set[str]]
+    `select_operations` gets the declared and the written profile of a linted service.
+    """
+
+    write: Callable[[ModelIndex, Any], WrittenModel]
     restore_path: Callable[[FactPath], FactPath]
+    select_operations: Callable[[ServiceProfile, ServiceProfile], Collection[str]] = (
+        _list_operations
+    )
     collect_shared_work: Callable[[Service, Service], Container[tuple[str, str]]] = lambda *_: ()
 
 
-def _select_split_services(source: ModelIndex, written: Model) -> set[str]:
-    """A selector only splits a receiver, which few lints of other services would notice."""
-    model = source.model
-    has_messages = any(map(list_message_types, model.topics.values()))
-    return {n for n, s in written.services.items() if has_messages or s is not model.services[n]}
-
-
 FORMS = (
-    Form(split_model, _select_split_services, restore_fact_path, collect_shared_work),
-    Form(write_callees_as_subscribers, select_affected_services, restore_caller_path),
-    Form(fold_statements, select_folded_services, restore_fact_path),
+    Form(split_model, restore_fact_path, select_split_operations, collect_shared_work),
+    Form(write_callees_as_subscribers, restore_caller_path),
+    Form(fold_statements, restore_fact_path),
 )
 
 
-def find_changed_services(old: TypedPlan | None, new: TypedPlan | None) -> set[str]:
-    """Return the services whose hazards differ."""
-    before, after = (plan.hazards if plan else {} for plan in (old, new))
-    names = find_replaced_keys(before, after)
-    return {name for name in names if before.get(name, ()) != after.get(name, ())}
+@dataclass(frozen=True, eq=False)
+class TypedPlan:
+    """`index` is that of the form, and `differences` has the subjects that differ in `source`.
+
+    `hazards` is by service, with declared names.
+    """
+
+    source: ModelIndex
+    index: ModelIndex
+    differences: Set[Subject]
+    derived: DerivedRelations
+    derivations: dict[str, Derivation]
+    hazards: dict[str, tuple[Hazard, ...]]
 
 
-def build_typed_plan(
-    form: Form, source: ModelIndex, parent: TypedPlan | None
-) -> Generator[None, None, TypedPlan | None]:
-    """Yield after each operation. Return `None` if `form` is the model itself."""
-    model = source.model
-    if (written := form.write(source, parent.index.model if parent else None)) is None:
-        return None
+class FormState(NamedTuple):
+    """`plan` is `None` if no service is linted in the form."""
 
-    def get_profile(service: Service) -> ServiceProfile:
-        if service is model.services[service.name]:
-            return source.profiles[service.name]
+    written: WrittenModel | None = None
+    plan: TypedPlan | None = None
+
+
+class FormUpdate:
+    """Derives the `plan` of one form from `state`. It is complete once `names` are linted.
+
+    `source_changes` are those of `source` since then.
+    """
+
+    def __init__(
+        self,
+        form: Form,
+        source: ModelIndex,
+        source_derived: DerivedRelations,
+        source_changes: set[Subject],
+        state: FormState,
+    ) -> None:
+        self._form, self._source, parent = form, source, state.plan
+        self._old_derivations = parent.derivations if parent else {}
+        self._old_hazards = parent.hazards if parent else {}
+        self._changes = set[Subject]()
+        self.plan: TypedPlan | None = None
+        self.written = written = form.write(source, state.written)
+        self._linted = written.linted_services
+        self.names = self._old_hazards.keys() ^ self._linted
+        if not self._linted:
+            return
+        previous = parent.index if parent else source
+        index = ModelIndex(written.model, self._get_profile, previous, has_collisions=False)
+        differences: Set[Subject]
+        if parent is None:
+            differences = _find_differences(source.relations, index.relations)
+        else:
+            self._changes = find_changes(parent.index.relations, index.relations)
+            differences = _update_differences(parent, source, index, self._changes | source_changes)
+        original = Original(source_derived, differences)
+        derived = DerivedRelations(
+            index.relations, parent.derived if parent else None, self._changes, original
+        )
+        derivations, hazards = self._old_derivations.copy(), self._old_hazards.copy()
+        self.plan = TypedPlan(source, index, differences, derived, derivations, hazards)
+        self.names |= find_replaced_keys(previous.profiles, index.profiles) & self._linted
+        self.names |= set(select_readers(derivations, "query_reads", self._changes))
+
+    def _get_profile(self, service: Service) -> ServiceProfile:
+        if service is self._source.model.services[service.name]:
+            return self._source.profiles[service.name]
         key = (service.name, service.digest)
         return _PROFILES.get(key) or _PROFILES.setdefault(key, ServiceProfile(service))
 
-    index = ModelIndex(written, get_profile, parent.index if parent else None, True)
-    for _ in index.collision_steps:
-        yield None
-    changes = find_changes(parent.index.relations, index.relations) if parent else set()
-    derived = DerivedRelations(index.relations, parent.derived if parent else None, changes)
-    old = parent or TypedPlan(index, derived)
-    plan = TypedPlan(index, derived, old.derivations.copy(), old.hazards.copy())
-    linted = form.select_linted_services(source, written)
-    for name in old.derivations.keys() - linted:
-        del plan.derivations[name], plan.hazards[name]
-    names = find_replaced_keys(old.index.profiles, index.profiles) | (
-        linted - old.derivations.keys()
-    )
-    names.update(select_readers(old.derivations, "query_reads", changes))
-    profiles, jobs = index.relations.profiles, {}
-    for name in sorted(names & linted):
-        known = old.derivations.get(name, Derivation())
-        jobs[name] = list(iter_query_jobs(profiles[name], known.queries, changes))
-    all_jobs = [job for group in jobs.values() for job in group]
-    with contextlib.closing(iter_query_results(derived, all_jobs)) as results:
-        for name, own_jobs in jobs.items():
-            known = old.derivations.get(name, Derivation())
-            updated = yield from update_queries(profiles[name], known, own_jobs, results)
-            found = iter_query_hazards(updated.queries)
-            hazards = (_restore_names(form, each, model) for each in found)
-            # The copies of one step would conflict. The lints of the declared model cover it.
-            shared = form.collect_shared_work(model.services[name], written.services[name])
-            hazards = (each for each in hazards if (each.operation, each.target) not in shared)
-            plan.derivations[name], plan.hazards[name] = updated, merge_hazards(hazards)
-    return plan
+    def begin_service(self, name: str) -> LintedService:
+        """Remove the service `name` from `plan`, so that an unfinished one holds nothing stale."""
+        if self.plan is not None:
+            self.plan.derivations.pop(name, None)
+            self.plan.hazards.pop(name, None)
+        if self.plan is None or name not in self._linted:
+            return LintedService((), Derivation(), set())
+        known = self._old_derivations.get(name, Derivation())
+        profiles = (each.relations.profiles[name] for each in (self._source, self.plan.index))
+        operations = self._form.select_operations(*profiles)
+        return LintedService(operations, known, self._changes & known.query_reads)
+
+    def finish_service(self, name: str, derivation: Derivation) -> bool:
+        """Add the service `name` to `plan`, and tell whether its hazards have changed."""
+        hazards: tuple[Hazard, ...] = ()
+        if self.plan is not None and name in self._linted:
+            model, written = self._source.model, self.plan.index.profiles[name].service
+            found = [
+                _restore_names(self._form, each, model)
+                for each in iter_query_hazards(derivation.queries)
+            ]
+            if found:
+                # The copies of one step would conflict. The lints of the declared model cover it.
+                shared = self._form.collect_shared_work(model.services[name], written)
+                hazards = merge_hazards(h for h in found if (h.operation, h.target) not in shared)
+            self.plan.derivations[name], self.plan.hazards[name] = derivation, hazards
+        return hazards != self._old_hazards.get(name, ())
+
+
+def _find_differences(declared: Relations, written: Relations) -> set[Subject]:
+    differences = find_changes(declared, written)
+    return differences.union(iter_presence_changes(declared, written, differences))
+
+
+def _update_differences(
+    parent: TypedPlan, source: ModelIndex, index: ModelIndex, changes: set[Subject]
+) -> Set[Subject]:
+    """Compare only the entries that `changes`, those of either model since `parent`, name."""
+    keys: dict[Any, set[Any]] = {name: set() for name in Relations._fields}
+    for subject in changes:
+        if len(subject) == 2 and subject[0] in keys:
+            keys[subject[0]].add(subject[1])
+
+    def select_entries(each: ModelIndex) -> Relations:
+        pairs = ((own, getattr(each.relations, name)) for name, own in keys.items())
+        return Relations._make({k: member[k] for k in own if k in member} for own, member in pairs)
+
+    old = _find_differences(*map(select_entries, (parent.source, parent.index)))
+    new = _find_differences(*map(select_entries, (source, index)))
+    return parent.differences if old == new else (parent.differences - old) | new
 
 
 def _restore_names(form: Form, hazard: Hazard, model: Model) -> Hazard:

@@ -39,6 +39,7 @@ class ModelIndex:
 
     With `previous`, it takes over all that the services which differ do not touch. With
     `defers_collisions`, `relations` has the collisions of `previous` until `collision_steps` ends.
+    An index without `has_collisions` serves only lints, and as `previous` only another such index.
     """
 
     def __init__(
@@ -47,6 +48,7 @@ class ModelIndex:
         get_profile: Callable[[Service], ServiceProfile] = ServiceProfile,
         previous: "ModelIndex | None" = None,
         defers_collisions: bool = False,
+        has_collisions: bool = True,
     ) -> None:
         self.model = model
         old_services = previous.model.services if previous else {}
@@ -80,23 +82,6 @@ class ModelIndex:
             self._iter_reordered_topics(find_changed_facts(old.facts, model.facts))
         )
         has_other_externals = bool(list_replaced_keys(old.externals, model.externals))
-        changes = find_projection_changes(old.profiles, normal_profiles) if previous else set()
-        changes.update(("sending_services", channel) for channel in changed["senders"])
-        self._derived: DerivedRelations = DerivedRelations(
-            _NO_RELATIONS._replace(profiles=normal_profiles, sending_services=parts.senders),
-            previous._derived if previous else None,
-            changes,
-        )
-        edited = set[Target]().union(
-            changed["sends"],
-            changed["requests"],
-            (Channel(topic, True) for topic in topics),
-            changed["external_keys"],
-            parts.external_keys if has_other_externals else (),
-        )
-        self._collisions: CollisionIndex = CollisionIndex(
-            previous._collisions if previous else None
-        )
         self.topic_sources = _update_values(
             old.topic_sources,
             source_topics,
@@ -155,6 +140,26 @@ class ModelIndex:
                 changed["callees"],
                 lambda name: tuple(_join_values(parts.callees, name)) or None,
             ),
+        )
+        if not has_collisions:
+            self.relations = self.relations._replace(identity_collisions={}, shared_keys={})
+            return
+        changes = find_projection_changes(old.profiles, normal_profiles) if previous else set()
+        changes.update(("sending_services", channel) for channel in changed["senders"])
+        self._derived: DerivedRelations = DerivedRelations(
+            _NO_RELATIONS._replace(profiles=normal_profiles, sending_services=parts.senders),
+            previous._derived if previous else None,
+            changes,
+        )
+        edited = set[Target]().union(
+            changed["sends"],
+            changed["requests"],
+            (Channel(topic, True) for topic in topics),
+            changed["external_keys"],
+            parts.external_keys if has_other_externals else (),
+        )
+        self._collisions: CollisionIndex = CollisionIndex(
+            previous._collisions if previous else None
         )
         self.collision_steps: Iterator[None] = self._iter_collision_steps(changes, edited)
         for _ in () if defers_collisions else self.collision_steps:

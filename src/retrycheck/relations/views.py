@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import copy
 import math
-from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping, Set
 from typing import Any, NamedTuple, TypeVar, cast
 from weakref import WeakKeyDictionary
 
@@ -70,21 +70,35 @@ class _Entry(NamedTuple):
     reads: tuple[Subject, ...]
 
 
+class Original(NamedTuple):
+    """The derived relations of another model, and a superset of the other subjects that differ."""
+
+    derived: DerivedRelations
+    differences: Set[Subject]
+
+
 class DerivedRelations:
     """The results of the functions that `derive_relation` decorates, for one version of a model.
 
     `changes` gains each item whose value differs from that in `parent`. An equal item stops the
-    invalidation, however much the function has read.
+    invalidation, however much the function has read. An entry of `original` is taken over if all
+    that it has read is equal here. The `original` of `parent` must be an earlier version of it.
     """
 
     def __init__(
-        self, relations: Relations, parent: DerivedRelations | None, changes: set[Subject]
+        self,
+        relations: Relations,
+        parent: DerivedRelations | None,
+        changes: set[Subject],
+        original: Original | None = None,
     ) -> None:
-        self.relations = relations
+        self.relations, self._original = relations, original
+        # For each entry that was compared with that of `original`, the subjects that differ.
+        self._entry_differences: dict[Subject, Set[Subject]] = {}
         # `_entries` lies over `_shared_entries`, which no version changes. `None` deletes an entry.
         self._entries: dict[Subject, _Entry | None] = {}
         self._shared_entries: Mapping[Subject, _Entry | None] = {}
-        self._new_entries: list[tuple[Subject, _Entry]] | None = None
+        self._new_entries: list[tuple[Subject, _Entry | None]] | None = None
         # The level of the function that is running.
         self.level = math.inf
         if parent is not None:
@@ -92,9 +106,10 @@ class DerivedRelations:
                 parent._shared_entries = {**parent._shared_entries, **parent._entries}
                 parent._entries = {}
             self._entries, self._shared_entries = parent._entries.copy(), parent._shared_entries
-            changes.update(list(_iter_presence_changes(parent.relations, relations, changes)))
-        # All versions share it, so it holds a superset of the readers in each.
-        self._readers: dict[Subject, set[Subject]] = parent._readers if parent else {}
+            changes.update(list(iter_presence_changes(parent.relations, relations, changes)))
+        # All versions and `original` share it, so it holds a superset of the readers in each.
+        related = original.derived if original else parent
+        self._readers: dict[Subject, set[Subject]] = related._readers if related else {}
         # By level, the entries that may have read one of `changes`.
         pending = {level: set[Subject]() for level in sorted({v[0] for v in _DERIVATIONS.values()})}
         self._add_readers(changes, pending)
@@ -118,8 +133,30 @@ class DerivedRelations:
             # Its arguments may name a step that is gone, so that no query asks again.
             self._entries[key] = None
             return [key]
-        names = () if old == new else {*old, *new}
-        return [(*key, name) for name in names if old.get(name) != new.get(name)]
+        return _list_differences(key, old, new)
+
+    def equals_original(self, reads: Collection[Subject]) -> bool:
+        """Tell whether each of `reads` has the value that it has in `original`.
+
+        A function of those subjects then has its result there, and `changes` of later versions
+        cover them.
+        """
+        if self._original is None or not self._original.differences.isdisjoint(reads):
+            return False
+        find_original = self._original.derived._find_entry
+        for subject in [each for each in reads if each[0] in _DERIVATIONS]:
+            if (differences := self._entry_differences.get(subject)) is None:
+                if (other := find_original(subject)) is None:
+                    # The reader of an item has also read the key of its entry.
+                    if find_original(subject[:-1]) is None:
+                        return False
+                    continue
+                own = self._find_entry(subject) or self._compute_entry(subject)
+                differences = frozenset(_list_differences(subject, other.values, own.values))
+                self._entry_differences[subject] = differences
+            if differences and not differences.isdisjoint(reads):
+                return False
+        return True
 
     def get_values(self, key: Subject) -> Mapping[Any, Any]:
         values = (self._find_entry(key) or self._compute_entry(key)).values
@@ -127,21 +164,36 @@ class DerivedRelations:
             raise copy.copy(values)  # The entry must not keep a traceback.
         return values
 
-    def take_new_entries(self) -> list[tuple[Subject, _Entry]]:
-        """Return the entries that were computed since the last call, or none in the first."""
+    def take_new_entries(self) -> list[tuple[Subject, _Entry | None]]:
+        """Return the entries that were added since the last call, or none in the first.
+
+        `None` stands for the entry of `original`.
+        """
         entries, self._new_entries = self._new_entries, []
         return entries or []
 
-    def adopt_entries(self, entries: Iterable[tuple[Subject, _Entry]]) -> None:
-        """`entries` are those of a copy of this object."""
+    def adopt_entries(self, entries: Iterable[tuple[Subject, _Entry | None]]) -> None:
+        """`entries` are those of a copy of this object. `original` must have adopted its own."""
         for key, entry in entries:
-            if self._find_entry(key) is None:
+            if self._find_entry(key) is not None:
+                continue
+            if entry is not None:
                 self._add_entry(key, *entry)
+            else:
+                assert self._original is not None
+                self._entries[key] = self._original.derived._find_entry(key)
+                assert self._entries[key] is not None
 
     def _find_entry(self, key: Subject) -> _Entry | None:
         return self._entries[key] if key in self._entries else self._shared_entries.get(key)
 
     def _compute_entry(self, key: Subject) -> _Entry:
+        entry = self._original.derived._find_entry(key) if self._original else None
+        if entry is not None and self.equals_original(entry.reads):
+            self._entries[key] = entry
+            if self._new_entries is not None:
+                self._new_entries.append((key, None))
+            return entry
         reads = set[Subject]()
         values: Mapping[Any, Any] | Exception
         outer_level = self.level
@@ -171,7 +223,18 @@ class DerivedRelations:
         return entry
 
 
-def _iter_presence_changes(
+def _list_differences(
+    key: Subject, old: Mapping[Any, Any] | Exception, new: Mapping[Any, Any] | Exception
+) -> list[Subject]:
+    if old is new:
+        return []
+    if isinstance(old, Exception) or isinstance(new, Exception):
+        return [key]
+    names = () if old == new else {*old, *new}
+    return [(*key, name) for name in names if old.get(name) != new.get(name)]
+
+
+def iter_presence_changes(
     old: Relations, new: Relations, changes: Iterable[Subject]
 ) -> Iterator[Subject]:
     for name, key, *_ in changes:
