@@ -1,11 +1,12 @@
 """Apply the lowerings that span services to a linked model. Most models need none."""
 
 import operator
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple, TypeVar
 
 from retrycheck.model.compiler.services import CompiledService
 from retrycheck.model.constructs import widening
-from retrycheck.model.constructs.derived_layouts import Layout, solve_layouts
+from retrycheck.model.constructs.derived_layouts import Layout, LayoutFinder
 from retrycheck.model.constructs.derived_slots import Slot
 from retrycheck.model.constructs.runtime_facts import (
     NO_FACT_LOWERING,
@@ -15,6 +16,7 @@ from retrycheck.model.constructs.runtime_facts import (
 )
 from retrycheck.model.declarations import Message, Service
 from retrycheck.model.intent import Intent
+from retrycheck.model.linking.indexes import find_changed_keys
 from retrycheck.model.linking.linker import LinkState
 from retrycheck.schema.values import compute_digest
 
@@ -29,6 +31,26 @@ class LoweredModel(NamedTuple):
     intent: Intent
 
 
+class _WidenedService(NamedTuple):
+    compiled: CompiledService
+    read_slots: set[Slot]
+
+
+class _RecordingLayouts(Mapping[Slot, Layout]):
+    def __init__(self, layouts: Mapping[Slot, Layout]) -> None:
+        self._layouts, self.read_slots = layouts, set[Slot]()
+
+    def __getitem__(self, slot: Slot) -> Layout:
+        self.read_slots.add(slot)
+        return self._layouts[slot]
+
+    def __iter__(self) -> Iterator[Slot]:
+        raise TypeError("the widening of a service can read layouts only by slot")
+
+    def __len__(self) -> int:
+        return len(self._layouts)
+
+
 class ModelLowering:
     """Keeps the last result, so that what an edit leaves unchanged remains the same object."""
 
@@ -36,7 +58,8 @@ class ModelLowering:
         self._last: LoweredModel | None = None
         self._layouts: dict[Slot, Layout] = {}
         # By the `cache_key` before widening, under `_layouts`.
-        self._widened: dict[bytes, CompiledService] = {}
+        self._widened: dict[bytes, _WidenedService] = {}
+        self._finder = LayoutFinder()
 
     def lower_model(self, state: LinkState) -> LoweredModel:
         """Raises `InvalidModelError` for a derived value that has no lowering."""
@@ -49,7 +72,7 @@ class ModelLowering:
             waits = {n: s for each in compiled.values() for n, s in each.wait_seconds.items()}
             model = model._replace(facts=extend_windows(lower_facts(model.facts, needed), waits))
         if roots := [name for name, service in compiled.items() if service.has_derived_values]:
-            model = self._widen_model(model, *solve_layouts(state, roots))
+            model = self._widen_model(model, *self._finder.find_layouts(state, roots))
         if model is not linked and (last := self._last) is not None:
             model = model._replace(
                 topics=_reuse_value(model.topics, last.topics),
@@ -62,17 +85,17 @@ class ModelLowering:
     def _widen_model(
         self, model: LoweredModel, layouts: dict[Slot, Layout], names: list[str]
     ) -> LoweredModel:
-        known = self._widened if layouts == self._layouts else {}
+        changed, self._layouts = find_changed_keys(self._layouts, layouts), layouts
+        known, self._widened = self._widened, {}
         sources = [model.compiled_services[name] for name in names]
-        self._layouts, self._widened = (
-            layouts,
-            {
-                source.cache_key: known.get(source.cache_key)
-                or widening.widen_service(layouts, source, model.intent)
-                for source in sources
-            },
-        )
-        widened = {item.service.name: item for item in self._widened.values()}
+        for source in sources:
+            entry = known.get(source.cache_key)
+            if entry is None or not changed.isdisjoint(entry.read_slots):
+                recording = _RecordingLayouts(layouts)
+                compiled = widening.widen_service(recording, source, model.intent)
+                entry = _WidenedService(compiled, recording.read_slots)
+            self._widened[source.cache_key] = entry
+        widened = {each.service.name: each for each, _ in self._widened.values()}
         topics, last_topics = dict(model.topics), self._last.topics if self._last else {}
         for name in {str(slot[1]) for slot in layouts if slot[0] == "topic"}:
             topic = widening.widen_message(layouts, ("topic", name), topics[name])
