@@ -7,9 +7,14 @@ heuristics here affect time, and no verdict.
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from functools import cached_property
+from itertools import groupby, islice
+from operator import itemgetter
 from typing import Literal, NamedTuple
 
-from retrycheck.model.steps import Call
+from retrycheck.analysis.data_flows import get_data_flow
+from retrycheck.model.declarations import Operation
+from retrycheck.model.steps import Call, Write, get_expressions
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
 from retrycheck.solver.activities import Activity, is_write_committed
 from retrycheck.solver.choices import Choice
@@ -61,9 +66,10 @@ Strategy = tuple[Role, ...]
 def list_sources(executions: Executions, index: int) -> list[Source]:
     """Return the sources of the input `index`, most general first."""
     names: tuple[Literal["worker", "last", "first"], ...] = ("worker", "last", "first")
+    positions = range(len(executions.by_input[index]))
     return [
         *(Source(name, copies_faults) for copies_faults in (False, True) for name in names),
-        *(Source(position, True) for position in range(len(executions.by_input[index]))),
+        *(Source(each, copies_faults) for copies_faults in (False, True) for each in positions),
     ]
 
 
@@ -90,7 +96,7 @@ def list_copied_choices(
         activities = [activities[source.attempt], *([] if is_fault else activities)]
     elif source.attempt != "first":
         activities = activities[::-1]
-    if source.attempt == "worker" and not (is_outcome and _is_keyed(activities[0], site)):
+    if source.attempt == "worker" and not (is_outcome and _has_one_outcome(activities[0], site)):
         preferred = [
             choice._replace(is_used=terms.conjoin(is_worker, choice.is_used))
             for is_worker, activity in _list_workers(activities, site.step_index)
@@ -106,24 +112,41 @@ def list_copied_choices(
     return preferred + [choice for each in activities for choice in list_choices(each)]
 
 
-def _is_keyed(activity: Activity, site: Site) -> bool:
-    return any(s.step.index == site.step_index and s.has_key != FALSE for s in activity.run.sends)
+def _has_one_outcome(activity: Activity, site: Site) -> bool:
+    """Tell whether the call at `site` has a key, under which its target replays the result."""
+    varying = activity.attempt.encoding.problem.environment.varying_callees
+    sends = (send for send in activity.run.sends if send.step.index == site.step_index)
+    return any(send.has_key != FALSE and send.step.target not in varying for send in sends)
 
 
 def _list_workers(activities: list[Activity], step_index: int) -> list[tuple[Term, Activity]]:
-    """Rank later commits of work, then other later work, then later commits of bookkeeping."""
+    """Rank commits that store the result of the step, then later commits of work, other later
+    work, and later commits of bookkeeping.
+    """
+    storing_indexes = _map_storing_writes(activities[0].run.operation).get(step_index, ())
     ranked: defaultdict[tuple[tuple[int, int], Activity], list[Term]] = defaultdict(list)
     for activity in activities:
         for write in activity.writes:
             if write.step.index >= step_index:
-                rank = (2 * write.step.bookkeeping, write.transaction.commit.site.step_index)
+                kind = -1 if write.step.index in storing_indexes else 2 * write.step.bookkeeping
+                rank = (kind, write.transaction.commit.site.step_index)
                 ranked[rank, activity].append(is_write_committed(write))
         effects = activity.effects if activity.is_monitored else ()
         ranked[(1, 0), activity] += [e.is_work for e in effects if e.step.index > step_index]
     ranks = sorted({rank for rank, _ in ranked})
-    kept = [r for group in range(3) for r in [e for e in ranks if e[0] == group][:_MAX_RANK_SIZE]]
+    kept = [r for _, group in groupby(ranks, itemgetter(0)) for r in islice(group, _MAX_RANK_SIZE)]
     disjoin = activities[0].run.terms.disjoin
     return [(disjoin(*ranked[rank, each]), each) for rank in kept for each in activities]
+
+
+@memoize_by_identity(256)
+def _map_storing_writes(operation: Operation) -> dict[int, set[int]]:
+    """Return, by the index of a step, the indexes of the writes whose expressions use its result."""
+    flow, indexes = get_data_flow(operation), dict[int, set[int]]()
+    for write in (step for step in flow.steps if isinstance(step, Write)):
+        for use in flow.collect_uses(get_expressions(write)):
+            indexes.setdefault(use.step_index, set()).add(write.index)
+    return indexes
 
 
 def is_only_rejected(executions: Executions, index: int) -> Term:

@@ -6,6 +6,7 @@ those that it inserts twice.
 """
 
 from collections.abc import Iterator
+from itertools import combinations
 from typing import NamedTuple, assert_never
 
 from msgspec.structs import replace
@@ -84,9 +85,10 @@ class _ProbeBuilder:
         self._program = build_programs(slice_)[slice_.operation.name]
         self._nullable_fields = collect_nullable_fields(slice_.operation)
         self._own_keys = dict(self._iter_own_keys())
-        self._reinserted_tables = set(self._iter_reinserted_tables())
+        inserts = list(self._iter_repeatable_inserts())
+        self._repeatable_indexes = {step.index for step in inserts}
         self._relevance = RelevanceMap(
-            self._program, self._nullable_fields, self._reinserted_tables
+            self._program, self._nullable_fields, {step.table for step in inserts}
         ).by_point
         self._futures: dict[_Position, _Future] = {}
         self._conditions: dict[_Position, Expression] = {}
@@ -127,19 +129,26 @@ class _ProbeBuilder:
                 if identity <= set(key):
                     yield step.table, key
 
-    def _iter_reinserted_tables(self) -> Iterator[str]:
-        """Yield the tables from which nothing deletes, and on which a second insert can fail."""
+    def _iter_repeatable_inserts(self) -> Iterator[syntax.Insert]:
+        """Yield the inserts on whose row a later insert can fail, in tables without a delete.
+
+        Each conditional one doubles the positions, so keys with different literals are no pair.
+        """
         operation = self._slice.operation
         operations = (operation, *self._slice.peers)
         steps = (step for each in operations for step in syntax.iter_steps(each.steps))
         deleted_tables = {step.table for step in steps if isinstance(step, syntax.Delete)}
-        inserted_tables = set()
-        for step in self._program.steps:
-            if isinstance(step, syntax.Insert) and step.table not in deleted_tables:
-                is_unique = self._slice.tables[step.table].unique
-                if is_unique and step.on_conflict == "fail" and step.table in inserted_tables:
-                    yield step.table
-                inserted_tables.add(step.table)
+        inserts = [
+            step
+            for step in self._program.steps
+            if isinstance(step, syntax.Insert)
+            and step.table not in deleted_tables
+            and self._slice.tables[step.table].unique
+        ]
+        for first, second in combinations(inserts, 2):
+            can_fail = first.table == second.table and second.on_conflict == "fail"
+            if can_fail and _compare_keys(first.key, second.key) != _FALSE:
+                yield first
 
     def _fold_future(self, future: _Future) -> Expression:
         if isinstance(future, bool):
@@ -237,7 +246,7 @@ class _ProbeBuilder:
                 earlier_keys = [k for table, k in position.existing_rows if table == step.table]
                 if key in earlier_keys:
                     return False
-            if step.table in self._reinserted_tables:
+            if step.index in self._repeatable_indexes:
                 rows = position.existing_rows | {(step.table, key)}
                 position = position._replace(existing_rows=rows)
         outputs: dict[int | None, Expression | None] = {}

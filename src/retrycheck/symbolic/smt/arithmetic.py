@@ -1,10 +1,11 @@
-"""Conjunctions of linear comparisons of integers: by local repair, or else with Z3."""
+"""Conjunctions of linear comparisons of integers: by local repair, as differences, or with Z3."""
 
 from collections import defaultdict
 from typing import Any
 
 from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.smt.comparisons import Comparison
+from retrycheck.symbolic.smt.differences import DifferenceSolver
 from retrycheck.symbolic.smtlib import format_integer
 from retrycheck.symbolic.terms import Term
 
@@ -33,10 +34,7 @@ class Arithmetic:
     def find_conflicts(self, facts: Facts) -> list[list[Comparison]]:
         """Return sets of facts that have no solution."""
         violated = [each for each, is_true in facts.items() if self._holds(each) != is_true]
-        uses: defaultdict[Term, Facts] = defaultdict(dict)
-        for comparison, is_true in facts.items() if violated else ():
-            for term, _ in comparison[2]:
-                uses[term][comparison] = is_true
+        uses = _map_uses(facts) if violated else {}
         for comparison in violated:
             for term, _ in reversed(comparison[2]):
                 if self._holds(comparison) != facts[comparison]:
@@ -75,16 +73,36 @@ class Arithmetic:
 
     def _solve_component(self, facts: Facts) -> list[list[Comparison]]:
         """Drop one fact of each conflict, to find several for one model of the clauses."""
-        solver = self._solver = self._solver or _LinearSolver()
         conflicts: list[list[Comparison]] = []
-        while len(conflicts) < _MAX_CONFLICT_COUNT:
-            self.query_count += 1
-            if not (core := solver.find_core(facts)):
-                self.values |= solver.get_values({t for fact in facts for t, _ in fact[2]})
-                break
+        while len(conflicts) < _MAX_CONFLICT_COUNT and (core := self._find_core(facts)):
             conflicts.append(core)
             del facts[core[-1]]
         return conflicts
+
+    def _find_core(self, facts: Facts) -> list[Comparison]:
+        """Return some of `facts` that have no solution, or else give their variables values."""
+        self.query_count += 1
+        differences = DifferenceSolver(facts)
+        if core := differences.find_core():
+            return core
+        self.values |= differences.get_values()
+        uses = _map_uses(facts)
+        for variable, own_facts in uses.items():
+            self._repair_variable(variable, own_facts)
+        if all(self._holds(comparison) == is_true for comparison, is_true in facts.items()):
+            return []
+        solver = self._solver = self._solver or _LinearSolver()
+        if not (core := solver.find_core(facts)):
+            self.values |= solver.get_values(set(uses))
+        return core
+
+
+def _map_uses(facts: Facts) -> dict[Term, Facts]:
+    uses: defaultdict[Term, Facts] = defaultdict(dict)
+    for comparison, is_true in facts.items():
+        for term, _ in comparison[2]:
+            uses[term][comparison] = is_true
+    return uses
 
 
 def _collect_component(start: Term, uses: dict[Term, Facts], visited: set[Term]) -> Facts:
