@@ -70,6 +70,7 @@ CHECK_STOCK = """
     {if: current.stock > 0, then: [{update: orders, key: input.key, set: {stock: row.stock - 1}}]}"""
 LOCKED_CHECK_STOCK = CHECK_STOCK.replace("as: current", "for_update: true, as: current")
 CHARGE_ITEMS = "{for_each: input.items, as: item, steps: [{call: psp, key: [input.id, item]}]}"
+LOG_ERROR = "{call: mail, values: {id: input.id}, bookkeeping: true, on_timeout: []}"
 STORE_LABEL = "{call: store, key: input.id, values: {label: input.key}}"
 CREATE_HOLD = "{insert: holds, key: input.key, on_conflict: ignore}"
 MARK_HOLD = "{update: holds, key: input.key, set: {reason: late}}"
@@ -165,6 +166,8 @@ PROVEN = [
     declare_case("retention_above_window", ("guarded-work", {"retry_window"}), IDEMPOTENT, wrap_in_inbox(INCREMENT), tables=INBOX_RETENTION, facts={"retry_window": "1h"}),
     declare_case("overwrite_with_equal_values", "guarded-work", IDEMPOTENT, STORE_LABEL),
     declare_case("error_handler_fails", "guarded-work", IDEMPOTENT, wrap_in_inbox(INCREMENT).replace("isolation", "on_error: [{fail: database}], isolation")),
+    declare_case("error_handler_logs", "guarded-work", IDEMPOTENT, wrap_in_inbox(INCREMENT).replace("isolation", f"on_error: [{LOG_ERROR}, {{fail: database}}], isolation")),
+    declare_case("error_handler_logs_before_resumption", "resumed-work", RESUMABLE, f"{wrap_in_inbox(INCREMENT)}, {CHARGE}".replace("isolation", f"on_error: [{LOG_ERROR}, {{fail: database}}], isolation")),
     declare_case("peer_appends_same_label", "resumed-work", RESUMABLE, wrap_in_inbox(RECORD_PAYMENT), wrap_in_inbox(RECORD_PAYMENT.replace("status: paid", "status: sent")).replace("own", "peer"), facts={"early_inputs": "excluded"}),
     declare_case("early_input_excluded", ("resumed-work", {"early_inputs"}), RESUMABLE, MARK_HOLD, CREATE_HOLD, facts={"early_inputs": "excluded"}),
     declare_case("lagging_check_before_keyed_call", "guarded-work", IDEMPOTENT, f"{LAGGING_READ}, {{if: exists(h), then: [{CHARGE}]}}", CREATE_HOLD),
@@ -249,6 +252,9 @@ NEAR_MISSES = [
     declare_case("overwrite_with_fresh_value", None, IDEMPOTENT, STORE_LABEL.replace("input.key", "fresh()")),
     declare_case("overwrite_of_shared_key", None, IDEMPOTENT, "{call: store, key: input.key, values: {label: input.id}}"),
     declare_case("error_swallowed", None, RESUMABLE, wrap_in_inbox(INCREMENT).replace("isolation", "on_error: [], isolation")),
+    declare_case("error_handler_does_work", None, IDEMPOTENT, wrap_in_inbox(INCREMENT).replace("isolation", "on_error: [{call: mail}, {fail: database}], isolation")),
+    declare_case("error_logged_and_swallowed", None, RESUMABLE, wrap_in_inbox(INCREMENT).replace("isolation", f"on_error: [{LOG_ERROR}], isolation")),
+    declare_case("log_timeout_swallows_error", None, RESUMABLE, wrap_in_inbox(INCREMENT).replace("isolation", "on_error: [{call: mail, bookkeeping: true, on_timeout: [{return: ok}]}, {fail: database}], isolation")),
     declare_case("early_input", None, RESUMABLE, MARK_HOLD, CREATE_HOLD),
     declare_case("lagging_guard", None, IDEMPOTENT, wrap_in_lock(wrap_in_transaction(CHECK_THEN_INSERT.replace("as: seen", "lagging: true, as: seen")))),
     declare_case("replica_lacks_initial_row", None, REPLAYED, f"{LAGGING_READ}, {{if: exists(h), then: [{{return: found}}]}}", is_request=True),

@@ -114,6 +114,9 @@ class JoiningExecutor(PathExecutor):
 
 def _assume_condition(point: Point, condition: PathTerm, value: bool) -> Point | None:
     """Return `point` on which `condition` has `value`, or `None` if that is impossible."""
+    # A false `and` is one atom, which says nothing about either of its parts.
+    if decide_atom(condition, point.conditions) == (not value):
+        return None
     for atom, is_true in split_condition(condition, value):
         known = decide_atom(atom, point.conditions)
         if known is None:

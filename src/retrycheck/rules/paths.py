@@ -8,6 +8,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from typing import NamedTuple, assert_never
 
+from retrycheck.analysis.footprints import is_input_function
 from retrycheck.analysis.nullability import collect_nullable_fields
 from retrycheck.model.declarations import External, Operation
 from retrycheck.model.expressions import (
@@ -169,7 +170,7 @@ class PathExecutor:
         self._check_limit(len(point.trail), self.limits.trail_length, "events on one path")
         self._step_index = step.index
         handler = getattr(step, "on_error", None)
-        if handler is not None and (len(handler) != 1 or not isinstance(handler[0], Fail)):
+        if handler is not None and not _only_fails(handler):
             raise UnsupportedOperationError(f"An `on_error` of {self._name} does more than fail.")
         match step:
             case If():
@@ -428,6 +429,27 @@ class PathExecutor:
     def _record_comparison(self, term: PathTerm, other: PathTerm) -> None:
         if isinstance(term, Column) and term.column != EXISTS:
             self._paths.comparisons.setdefault(term.table, {})[term.column, other] = None
+
+
+def _only_fails(handler: tuple[Step, ...]) -> bool:
+    """Tell whether `handler` ends the attempt as an uncaught error does, at most after logging.
+
+    A `bookkeeping` call of an external, without a key or a binding and with values of the input,
+    is no work, uses no read, and stores nothing that a step can find. Whatever its reply, the
+    attempt then fails. So it only delays that, and at most adds an observation to a total.
+    """
+    return (
+        bool(handler)
+        and isinstance(handler[-1], Fail)
+        and all(
+            isinstance(step, Call)
+            and step.bookkeeping
+            and not (step.calls_operation or step.key or step.binding or step.on_timeout)
+            and not (step.required or step.compensates)
+            and all(map(is_input_function, step.values.values()))
+            for step in handler[:-1]
+        )
+    )
 
 
 def _get_unit(step: Step, point: Point) -> int:
