@@ -141,7 +141,7 @@ def _list_workers(activities: list[Activity], step_index: int) -> list[tuple[Ter
 
 @memoize_by_identity(256)
 def _map_storing_writes(operation: Operation) -> dict[int, set[int]]:
-    """Return, by the index of a step, the indexes of the writes whose expressions use its result."""
+    """Map the index of a step to those of the writes whose expressions use its result."""
     flow, indexes = get_data_flow(operation), dict[int, set[int]]()
     for write in (step for step in flow.steps if isinstance(step, Write)):
         for use in flow.collect_uses(get_expressions(write)):
