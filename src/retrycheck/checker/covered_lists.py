@@ -104,16 +104,19 @@ def _is_covered(records: list[CoverageRecord]) -> bool:
 def compute_list_keys(search: ScenarioSearch) -> list[bytes]:
     """Return a key for each list of inputs of `search`, whatever findings are closed."""
     slice_ = replace(search.slice, goal=replace(search.slice.goal, closed_findings=()))
-    return _compute_keys(slice_, search.semantics, search.use_reductions)
+    return _compute_keys(slice_, search.semantics, search.use_reductions, search.shares_lists)
 
 
 @memoize_step
-def _compute_keys(slice_: Slice, semantics: Semantics, use_reductions: bool) -> list[bytes]:
+def _compute_keys(
+    slice_: Slice, semantics: Semantics, use_reductions: bool, shares_lists: bool
+) -> list[bytes]:
     domains = SliceDomains(slice_, semantics)
     common = (
         get_checker_version(),
         semantics,
         use_reductions,
+        shares_lists,
         resolve_environment(slice_, semantics),
     )
     # The analysis of an operation's races follows from its steps and from the other members.

@@ -29,7 +29,9 @@ class EngineFactory:
                 if key not in self._lowerings:
                     self._lowerings[key] = SliceLowering(search.slice, search.use_reductions)
                 lowering = self._lowerings[key]
-                return lowering.lower_search(search.slice.facts, search.semantics, search.limits)
+                return lowering.lower_search(
+                    search.slice.facts, search.semantics, search.limits, search.shares_lists
+                )
             case "solver":
                 return create_solver_engine(search)
         assert_never(search.engine)

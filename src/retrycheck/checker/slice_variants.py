@@ -157,7 +157,12 @@ def check_variant(
     An irrelevant finding is closed, and the check repeated, as only a proof shows it exhaustive.
     With `origins`, which maps renumbered steps, the repeats of `variant` are real ones too.
     """
-    while (result := check_by_search(variant, search)).findings:
+
+    def check_with_consumed_facts(slice_: Slice) -> LocalResult:
+        with search.consume_facts(proof.consumed_facts):
+            return check_by_search(slice_, search)
+
+    while (result := check_with_consumed_facts(variant)).findings:
         if finding := next(filter(is_relevant, result.findings), None):
             text = finding.segment.violation.text
             return create_unknown("unconfirmed", reason_template.replace("{}", text, 1))

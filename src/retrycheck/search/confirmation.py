@@ -41,7 +41,9 @@ def find_replaying_trace(
 def _iter_renumberings(actions: Sequence[Action], arisen: range) -> Iterator[list[Action]]:
     acting = {action.input_index for action in actions}
     used: list[int | None] = [index for index in arisen if index in acting]
-    for images in islice(permutations(arisen, len(used)), _MAX_RENUMBERING_COUNT):
+    unused = (index for index in arisen if index not in acting)
+    # The kernel's own numbers come first, and are right unless several rows change in one step.
+    for images in islice(permutations((*used, *unused), len(used)), _MAX_RENUMBERING_COUNT):
         numbers = dict(zip(used, images, strict=True))
         yield [replace(a, input_index=numbers.get(a.input_index, a.input_index)) for a in actions]
 

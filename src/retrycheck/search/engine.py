@@ -106,10 +106,16 @@ class SliceLowering:
         }
 
     def lower_search(
-        self, facts: tuple[Fact, ...], semantics: Semantics, limits: SearchLimits = FULL_LIMITS
+        self,
+        facts: tuple[Fact, ...],
+        semantics: Semantics,
+        limits: SearchLimits = FULL_LIMITS,
+        shares_lists: bool = False,
     ) -> KernelEngine:
         slice_ = replace(self._slice, facts=facts)
-        scenario_search = ScenarioSearch(slice_, semantics, self._use_reductions, "kernel", limits)
+        scenario_search = ScenarioSearch(
+            slice_, semantics, self._use_reductions, "kernel", limits, shares_lists=shares_lists
+        )
         return KernelEngine(LoweredSearch(scenario_search, self._steps), self._spaces[semantics])
 
 
@@ -118,4 +124,9 @@ def lower_search(
 ) -> KernelEngine:
     slice_ = scenario_search.slice
     lowering = SliceLowering(slice_, scenario_search.use_reductions, reductions)
-    return lowering.lower_search(slice_.facts, scenario_search.semantics, scenario_search.limits)
+    return lowering.lower_search(
+        slice_.facts,
+        scenario_search.semantics,
+        scenario_search.limits,
+        scenario_search.shares_lists,
+    )

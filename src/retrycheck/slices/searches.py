@@ -117,7 +117,8 @@ class SearchPreparation(Value, frozen=True):
 class ScenarioSearch(Value, frozen=True):
     """The search of `slice`, with exactly the facts that it lists, under `semantics`.
 
-    `preparation` follows from the other members, and is no part of the search's key.
+    `preparation` follows from the other members, and is no part of the search's key. With
+    `shares_lists`, the kernel skips what other lists cover, so only all lists together prove.
     """
 
     slice: Slice
@@ -126,6 +127,7 @@ class ScenarioSearch(Value, frozen=True):
     engine: EngineName = "kernel"
     limits: SearchLimits = FULL_LIMITS
     preparation: SearchPreparation | None = None
+    shares_lists: bool = False
 
 
 class CoveredList(Value, frozen=True, array_like=True):

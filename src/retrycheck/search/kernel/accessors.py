@@ -149,6 +149,26 @@ def has_relaxed_deliveries(machine: Machine, input_index: int) -> bool:
     return is_relaxed(machine) and get_operation(machine, input_index).can_fuse
 
 
+@compiled
+def counts_first_start(machine: Machine, input_index: int) -> bool:
+    """Return whether the first start of a poller's input is a retry, and so a budget.
+
+    Only an order, `required` and a retry window tell an input that has started from one that has
+    not. Otherwise each poller that a row has passed without its work would double the states.
+    """
+    operation = get_operation(machine, input_index)
+    return (
+        machine.scenario.precision == Precision.RELAXED
+        and has_relaxed_deliveries(machine, input_index)
+        and operation.polled_table != NONE
+        and operation.can_retry
+        and operation.ordering == NONE
+        and operation.waiting == NONE
+        and operation.required_steps == 0
+        and len(machine.model.retentions) == 0
+    )
+
+
 @inlined
 def get_input_map(symmetry: Symmetry, permutation: int) -> Vector:
     start = permutation * MAX_SYMMETRIC_INPUT_COUNT

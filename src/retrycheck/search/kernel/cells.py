@@ -50,8 +50,8 @@ class CellKind(IntEnum):
     OWED_ROWS = 23  # `NULL`: the set of the names of the rows to which `final_state` applies.
     PEER_WORK = 24  # Input: the set of the writes with which a peer has done work.
     ARISEN = 25  # `NULL`: see `continuations.arrivals`.
-    RETURNED_INPUTS = 26  # `NULL`: a mask, as are the next two. See the interpreter's `History`.
-    FAULTED_INPUTS = 27
+    RETURNED_INPUTS = 26  # `NULL`: a mask. See the interpreter's `History`, also for the next two.
+    FAULTED_INPUTS = 27  # Input: true if it is one of them. It is a budget, as is the next.
     EARLY_INPUTS = 28
     POLLED_STAGES = 29  # `NULL`: the set of the stages of polled rows since faults stopped.
     AGGREGATED_ROWS = 30  # `NULL`: the set of the names of the changed rows of aggregated tables.
@@ -66,6 +66,9 @@ class CellKind(IntEnum):
     COPIES = 37  # Input: the number of further copies of its message that are not acknowledged.
     UNRESOLVED = 38  # `NULL`: the next input whose delivery the observer resolves as faults stop.
     HAS_DROP = 39  # `NULL`: true once it has dropped a monitored input that no message reopens.
+    OBSERVATION = 40  # The name of a history, and an entry: see `transitions.observations`.
+    REUSES = 41  # Operation: see `continuations.reuse`.
+    LATEST_INPUT = 42  # Operation and the name of a row: the same.
 
 
 class Cell(Record):

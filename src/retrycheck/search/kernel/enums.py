@@ -78,7 +78,7 @@ class Application(IntEnum):
     OUTCOME = 1
     RESULT = 2
     OWNER = 3
-    RETAINER = 4  # The input, if the key can expire.
+    SENDER = 4  # The input, if the key can expire or the call is eager.
     IS_FORGOTTEN = 5
 
 

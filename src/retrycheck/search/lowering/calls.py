@@ -66,6 +66,10 @@ class CallLowering:
             on_mismatch=Mismatch[(send.on_mismatch or "unknown").upper()],
             has_owner=step.target in context.checks.collision_targets,
             shares_results=self._operation.name in context.consumers,
+            is_private=step.target in context.private_targets,
+            has_one_result=len({*send.outcomes} - {*send.failed_outcomes}) == 1
+            and not send.members
+            and send.site is None,
             has_binding=step.binding is not None,
             ignores_rejection=send.ignores_rejection,
             storage_kind=Storage[(send.storage or "nothing").upper()],

@@ -9,6 +9,7 @@ from retrycheck.search.lowering.builders import ListBuilder, Numbering, TableBui
 from retrycheck.search.lowering.dead_values import Relevance, find_relevance
 from retrycheck.search.lowering.entries import Entries
 from retrycheck.search.lowering.other_rows import describe_other_rows
+from retrycheck.search.lowering.private_calls import find_private_targets
 from retrycheck.search.lowering.relaxation import find_permanent_tables, find_plain_leases
 from retrycheck.semantics.bounds.call_results import list_consumers, list_result_members
 from retrycheck.semantics.execution.flatten import build_programs
@@ -92,6 +93,7 @@ class LoweringContext:
         }
         self.counted_topics = {s.topic for s in steps if isinstance(s, syntax.Publish) and s.counts}
         self.plain_leases = find_plain_leases(steps)
+        self.private_targets = find_private_targets(slice_, self.checks)
 
     def list_steps(self, operation: Operation) -> list[syntax.Step]:
         """Under race freedom, the steps of a poller follow those of its selection."""

@@ -22,6 +22,9 @@ class Entries:
         self._entries: list[tuple[Label | None, bool]] = [(None, False), (None, False)]
         self._first_entries: dict[Hashable, int] = {}
 
+    def __len__(self) -> int:
+        return len(self._entries)
+
     def get_mark(self, owner: Hashable) -> int:
         """Return the entry without a label that `owner` has."""
         if owner not in self._first_entries:

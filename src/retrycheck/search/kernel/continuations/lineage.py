@@ -75,26 +75,29 @@ def find_descendant_classes(machine: Machine, input_index: int) -> int:
 
 
 @compiled
-def read_inputs(machine: Machine, kind: CellKind) -> int:
-    """Return the mask of inputs that a global cell holds."""
-    return get_payload(read_global_cell(machine, kind))
+def read_returned_inputs(machine: Machine) -> int:
+    return get_payload(read_global_cell(machine, CellKind.RETURNED_INPUTS))
 
 
 @compiled
-def add_acting_input(machine: Machine, kind: CellKind) -> None:
-    inputs = read_inputs(machine, kind) | 1 << machine.actor.input_index
-    write_global_cell(machine, kind, make_number(inputs))
+def _has_mark(machine: Machine, kind: CellKind, input_index: int) -> bool:
+    return read_cell(machine, find_input_cell(machine, kind, input_index)) == TRUE
+
+
+@compiled
+def mark_acting_input(machine: Machine, kind: CellKind) -> None:
+    """A baseline marks an input as faulted or early. Each mark only excludes later steps."""
+    cell_index = find_input_cell(machine, kind, machine.actor.input_index)
+    machine.dictionary.cells[cell_index].is_budget = True
+    write_cell(machine, cell_index, TRUE)
 
 
 @compiled
 def has_returned(machine: Machine, input_index: int) -> bool:
     """A composed search has a cell for each input, so that the memo of one ignores the others."""
     if machine.model.is_composed:
-        return (
-            read_cell(machine, find_input_cell(machine, CellKind.RETURNED_INPUTS, input_index))
-            == TRUE
-        )
-    return has_bit(read_inputs(machine, CellKind.RETURNED_INPUTS), input_index)
+        return _has_mark(machine, CellKind.RETURNED_INPUTS, input_index)
+    return has_bit(read_returned_inputs(machine), input_index)
 
 
 @compiled
@@ -103,7 +106,8 @@ def record_returned_input(machine: Machine) -> None:
         cell_index = find_input_cell(machine, CellKind.RETURNED_INPUTS, machine.actor.input_index)
         write_cell(machine, cell_index, TRUE)
     else:
-        add_acting_input(machine, CellKind.RETURNED_INPUTS)
+        inputs = read_returned_inputs(machine) | 1 << machine.actor.input_index
+        write_global_cell(machine, CellKind.RETURNED_INPUTS, make_number(inputs))
 
 
 @compiled
@@ -112,8 +116,9 @@ def is_due(machine: Machine) -> bool:
     current = get_acting_input(machine)
     if NONE in (current.parent, current.class_index):
         return True
-    returned_inputs = read_inputs(machine, CellKind.RETURNED_INPUTS)
-    return has_bit(returned_inputs & ~read_inputs(machine, CellKind.FAULTED_INPUTS), current.parent)
+    return has_returned(machine, current.parent) and not _has_mark(
+        machine, CellKind.FAULTED_INPUTS, current.parent
+    )
 
 
 @compiled
@@ -137,9 +142,9 @@ def _collect_targets(machine: Machine, classes: int, includes_polled: bool) -> i
 @compiled
 def has_shared_target(machine: Machine) -> bool:
     """Return whether an early poller and its parent share a target that is no polled table."""
-    inputs, early_inputs = machine.scenario.inputs, read_inputs(machine, CellKind.EARLY_INPUTS)
-    for index in range(machine.scenario.input_count):
-        if has_bit(early_inputs, index):
+    inputs = machine.scenario.inputs
+    for index in range(machine.scenario.root_count, machine.scenario.input_count):
+        if _has_mark(machine, CellKind.EARLY_INPUTS, index):
             own = _collect_targets(machine, 1 << inputs[inputs[index].parent].class_index, False)
             later = _collect_targets(machine, find_descendant_classes(machine, index), True)
             if intersect_sets(machine.terms, own, later) != NULL:

@@ -95,7 +95,7 @@ def start_search(explorer: Explorer, inputs: int, is_baseline: bool) -> None:
     if reads_active_inputs and scenario.active_roots != inputs:
         clear_memo(machine.memo)
     scenario.active_roots, scenario.is_baseline = inputs, is_baseline
-    scenario.is_component = inputs != (1 << scenario.root_count) - 1
+    scenario.is_component = scenario.is_shared or inputs != (1 << scenario.root_count) - 1
     activate_inputs(scenario)
     scenario.attempt_limit = machine.model.concurrency
     if is_baseline:

@@ -1,7 +1,7 @@
 """The positions of the cells in a packed state, which follow the growth of their dictionaries."""
 
 from retrycheck.search.kernel.accessors import uses_reduction
-from retrycheck.search.kernel.cells import Cell
+from retrycheck.search.kernel.cells import Cell, CellKind
 from retrycheck.search.kernel.exploration.state_table import (
     MAX_WORD_COUNT,
     StateTable,
@@ -10,6 +10,7 @@ from retrycheck.search.kernel.exploration.state_table import (
 )
 from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.tables import Reduction
+from retrycheck.search.kernel.terms import get_element, get_payload
 from retrycheck.search.kernel.words import copy_words, fill_words
 from retrycheck.search.native.primitives import (
     Abort,
@@ -128,17 +129,25 @@ def _plan_layout(machine: Machine, layout: Layout) -> None:
 
 
 @compiled
+def _is_compared(machine: Machine, cell: Cell) -> bool:
+    """The only budgets of a baseline are the marks that restrict its continuations."""
+    kind = get_payload(get_element(machine.terms, cell.name, 0))
+    is_mark = kind == CellKind.FAULTED_INPUTS or kind == CellKind.EARLY_INPUTS
+    return cell.is_budget and (is_mark or not machine.scenario.is_baseline)
+
+
+@compiled
 def describe_budgets(machine: Machine, layout: Layout, table: StateTable) -> None:
     """Tell the visited set the word count, and which bits subsumption compares."""
     table.word_count = layout.word_count
     table.has_budgets = False
     fill_words(table.budget_bits, layout.word_count, 0)
     fill_words(table.budget_top_bits, layout.word_count, 0)
-    if not uses_reduction(machine, Reduction.SUBSUMPTION) or machine.scenario.is_baseline:
+    if not uses_reduction(machine, Reduction.SUBSUMPTION):
         return
     for index in range(layout.field_count):
         field = layout.fields[index]
-        if machine.dictionary.cells[field.cell_index].is_budget:
+        if _is_compared(machine, machine.dictionary.cells[field.cell_index]):
             table.has_budgets = True
             table.budget_bits[field.word] |= field.mask << field.shift
             table.budget_top_bits[field.word] |= (field.mask ^ field.mask >> 1) << field.shift
@@ -175,10 +184,16 @@ def widen_layout(machine: Machine, layout: Layout, table: StateTable) -> None:
     dictionary = machine.dictionary
     machine.memo.masked_count = 0
     for cell_index in range(dictionary.cell_count):
-        width = dictionary.cells[cell_index].width
-        if _count_needed_bits(machine, cell_index) > width and (
-            width > 0 or not _add_field(machine, layout, cell_index, layout.word_count)
+        cell = dictionary.cells[cell_index]
+        if _count_needed_bits(machine, cell_index) <= cell.width:
+            continue
+        # The first budget needs links, and the workers of a partitioned search new masks.
+        can_add = not cell.is_budget or (table.has_budgets and not layout.is_tight)
+        if cell.width > 0 or not (
+            can_add and _add_field(machine, layout, cell_index, layout.word_count)
         ):
             repack_states(machine, layout, table)
             return
+        if cell.is_budget:
+            describe_budgets(machine, layout, table)
     dictionary.is_outgrown = False

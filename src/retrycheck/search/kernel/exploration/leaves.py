@@ -23,6 +23,12 @@ from retrycheck.search.kernel.reductions.independence import (
     group_inputs,
     has_conflict,
 )
+from retrycheck.search.kernel.reductions.shared_lists import (
+    SECOND_INPUT,
+    has_two_entities,
+    is_covered_elsewhere,
+    is_shared_component,
+)
 from retrycheck.search.kernel.tables import Monitor, Reduction
 from retrycheck.search.kernel.terms import NULL
 from retrycheck.search.kernel.words import fill_words
@@ -66,11 +72,13 @@ def _start_inputs(run: LeafRun, inputs: int) -> None:
 @compiled
 def _start_all_inputs(run: LeafRun) -> None:
     run.state_count = run.digest = 0
+    run.explorer.expander.machine.scenario.is_shared = False
     _start_inputs(run, (1 << run.explorer.expander.machine.scenario.root_count) - 1)
 
 
 @compiled
-def _start_leaf(run: LeafRun, is_grouped: bool) -> None:
+def _start_leaf(run: LeafRun, is_grouped: bool) -> bool:
+    """Return false if other lists cover the leaf."""
     machine = run.explorer.expander.machine
     machine.valuation.is_grouped, run.needs_groups = is_grouped, False
     if not is_grouped:
@@ -80,11 +88,19 @@ def _start_leaf(run: LeafRun, is_grouped: bool) -> None:
     run.explorer.quota -= _START_COST
     run.is_started, run.remaining_inputs = True, (1 << machine.scenario.root_count) - 1
     can_prove = run.extent == Extent.VERDICT and machine.scenario.precision != Precision.FUSED
+    run.state_count = run.digest = 0
+    if can_prove and is_covered_elsewhere(machine):
+        machine.scenario.is_skipped = True  # Those lists decide it.
+        return False
     if uses_reduction(machine, Reduction.INDEPENDENCE) and can_prove:
-        run.state_count = run.digest = 0
+        machine.scenario.is_shared = is_shared_component(machine)
+        run.remaining_inputs = SECOND_INPUT if has_two_entities(machine) else run.remaining_inputs
         _start_inputs(run, find_component(machine, run.remaining_inputs))
+    elif run.extent == Extent.BASELINE and is_shared_component(machine):
+        abort(Abort.SHARED_LISTS)
     else:
         _start_all_inputs(run)
+    return True
 
 
 @compiled
@@ -92,6 +108,9 @@ def _start_next_search(run: LeafRun, is_violated: bool) -> bool:
     """Go on after a search has ended. Return whether the leaf needs another."""
     explorer, machine = run.explorer, run.explorer.expander.machine
     scenario = machine.scenario
+    if scenario.has_contended_key:
+        scenario.delays_calls = True
+        return _start_leaf(run, machine.valuation.is_grouped)
     if scenario.bound_arisen != NULL or not scenario.are_inputs_related:
         bind_inputs(machine, NULL)
     if scenario.is_baseline and machine.model.monitor == Monitor.RECOVERABILITY:
@@ -125,9 +144,12 @@ def _start_next_search(run: LeafRun, is_violated: bool) -> bool:
 @entry_point
 def run_leaf(run: LeafRun) -> int:
     """Return a `Progress`. After `PAUSED`, the next call continues."""
-    scenario = run.explorer.expander.machine.scenario
+    machine = run.explorer.expander.machine
+    scenario = machine.scenario
     if not run.is_started:
-        _start_leaf(run, False)
+        scenario.delays_calls = False
+        if not _start_leaf(run, False):
+            return Progress.COMPLETE
     while run.extent != Extent.BASELINE or scenario.is_baseline:
         progress = continue_search(run.explorer)
         if progress == Progress.PAUSED:
@@ -137,6 +159,8 @@ def run_leaf(run: LeafRun) -> int:
             is_superset = scenario.precision <= Precision.RELAXED
             if is_superset if is_violated else scenario.precision == Precision.FUSED:
                 abort(Abort.IMPRECISE)
+            if not is_violated and is_shared_component(machine) and not scenario.is_shared:
+                abort(Abort.SHARED_LISTS)
             for step in range(len(run.step_marks)):
                 run.step_marks[step] |= scenario.step_marks[step]
             return progress

@@ -11,6 +11,7 @@ from retrycheck.search.kernel.machine import Machine, StepMark
 from retrycheck.search.kernel.points import Point
 from retrycheck.search.kernel.races.copies import judge_overtaken_call, record_overwrite
 from retrycheck.search.kernel.races.monitor import record_race_step
+from retrycheck.search.kernel.reductions.eager_calls import check_repeat, get_sender
 from retrycheck.search.kernel.tables import (
     NONE,
     Call,
@@ -55,6 +56,7 @@ from retrycheck.search.kernel.transitions.monitors import (
     record_send,
     record_work,
 )
+from retrycheck.search.kernel.transitions.observations import record_observation
 from retrycheck.search.kernel.transitions.results import (
     bind_members,
     choose_result,
@@ -76,7 +78,6 @@ from retrycheck.search.kernel.transitions.transition import (
     read_cell,
     record_action,
     record_indexed_action,
-    record_observation,
     set_status,
     write_cell,
 )
@@ -187,13 +188,14 @@ def _store_application(
 ) -> None:
     store, is_retained = machine.terms, machine.model.calls[point.target].is_retained
     owner = create_owner(machine, point, get_element(store, request, 0))
-    retainer = make_value(Tag.INPUT, machine.actor.input_index) if is_retained else NULL
+    retainer = make_value(Tag.INPUT, machine.actor.input_index)
+    sender = retainer if is_retained else get_sender(machine, point)
     for element in (
         get_element(store, request, 1),
         make_number(outcome_index),
         result,
         owner,
-        retainer,
+        sender,
         FALSE,
     ):
         push_operand(store, element)
@@ -307,6 +309,8 @@ def _choose_varying_reply(machine: Machine, point: Point) -> int:
     """A callee that has done its work answers a repeat with any status and values."""
     step, outcome_index = machine.model.steps[point.step], _choose_outcome(machine, point)
     outcome = _get_outcome(machine, point, outcome_index)
+    if machine.model.calls[point.target].has_one_result and not outcome.is_failed:
+        set_status(machine, Status.DISABLED)  # The path that replays the result is the same.
     if not step.is_bookkeeping:
         record_execution(machine, step, False)
     bind_members(machine, point, choose_result(machine, point, outcome.literal, False))
@@ -348,6 +352,7 @@ def _deliver_request(machine: Machine, point: Point, request: int) -> int:
         # Whichever attempt asks the oracle first can choose each answer.
         machine.transition.is_visible = machine.transition.is_visible and not call.is_oracle
         return reply_point
+    check_repeat(machine, point, request, application)
     if call.calls_operation:
         return _repeat_request(machine, point, request, cell_index)
     if not call.is_oracle and has_null_key(machine, name):  # Some providers treat it as no key.

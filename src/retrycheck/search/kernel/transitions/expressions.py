@@ -42,12 +42,12 @@ from retrycheck.search.kernel.terms import (
     push_operand,
     remove_member,
 )
+from retrycheck.search.kernel.transitions.observations import record_observation
 from retrycheck.search.kernel.transitions.transition import (
     choose_alternative,
     generate_value,
     have_faults_stopped,
     is_running,
-    record_observation,
     set_status,
 )
 from retrycheck.search.kernel.values import (

@@ -40,12 +40,12 @@ from retrycheck.search.kernel.transitions.histories import (
     record_peer_work,
     record_recoverable_work,
 )
+from retrycheck.search.kernel.transitions.observations import record_observation
 from retrycheck.search.kernel.transitions.transition import (
     add_entry,
     mark_step,
     read_cell,
     read_number,
-    record_observation,
     report_violation,
     write_cell,
 )

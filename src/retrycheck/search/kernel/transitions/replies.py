@@ -9,13 +9,13 @@ from retrycheck.search.kernel.terms import NULL, make_number
 from retrycheck.search.kernel.transitions.callees import receive_callee_reply, stop_waiting
 from retrycheck.search.kernel.transitions.calls import allows_call_faults
 from retrycheck.search.kernel.transitions.monitors import record_uncertain_timeout
+from retrycheck.search.kernel.transitions.observations import record_observation
 from retrycheck.search.kernel.transitions.serialization import record_effect
 from retrycheck.search.kernel.transitions.transition import (
     choose_alternative,
     get_retry_limit,
     read_number,
     record_action,
-    record_observation,
     set_status,
     write_cell,
 )

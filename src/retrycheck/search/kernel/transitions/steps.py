@@ -78,15 +78,16 @@ from retrycheck.search.kernel.accessors import (
 from retrycheck.search.kernel.cells import CellKind, find_cell
 from retrycheck.search.kernel.continuations.arrivals import update_consumer_inputs
 from retrycheck.search.kernel.continuations.lineage import (
-    add_acting_input,
     has_returned,
     has_shared_target,
+    mark_acting_input,
     record_returned_input,
 )
 from retrycheck.search.kernel.enums import ACTION_WORD_COUNT, ActionKind, Delivery, Presence, Status
 from retrycheck.search.kernel.machine import Machine, StepMark
 from retrycheck.search.kernel.points import Point, PointKind, ReplyKind
 from retrycheck.search.kernel.races.monitor import has_open_skip, judge_skips, record_race_step
+from retrycheck.search.kernel.reductions.eager_calls import can_send_eagerly, is_eager_call
 from retrycheck.search.kernel.tables import NONE, Monitor, Reduction, get_list
 from retrycheck.search.kernel.terms import FALSE, NULL, Tag, make_number, make_value
 from retrycheck.search.kernel.transitions.attempts import (
@@ -216,6 +217,7 @@ def _return_result(machine: Machine, point: Point) -> None:
     if is_called(machine, input_index):
         end_request(machine, make_reply(machine, point, values))
     is_read_later = machine.model.has_recovery and input_index >= machine.scenario.root_count
+    is_read_later &= machine.model.is_composed or not is_poller(machine, input_index)
     if machine.model.has_consumers and (is_exact(machine) or (is_read_later and not is_open)):
         record_returned_input(machine)
     set_status(machine, Status.ENDED)
@@ -455,10 +457,31 @@ def _can_acknowledge_late(machine: Machine) -> bool:
 
 
 @compiled
+def _can_stand_still(machine: Machine) -> bool:
+    """Return whether only the continuations of a concurrent baseline observe the actor's end.
+
+    They are due once it has returned, and that only admits more steps. So it takes its replies and
+    its end at once, and a fault that only ends it reaches no total that standing still does not.
+    """
+    model = machine.model
+    return (
+        machine.scenario.is_baseline
+        and model.monitor == Monitor.IDEMPOTENCY
+        and model.has_consumers
+        and len(model.retentions) == 0
+        and uses_reduction(machine, Reduction.ATOMIC_BLOCKS)
+        and machine.actor.locks == NULL
+        and machine.actor.row_locks == NULL
+    )
+
+
+@compiled
 def _is_eager(machine: Machine) -> bool:
     """Return whether a fused attempt loses nothing by taking its next step or crashing now."""
     model, attempt = machine.model, machine.actor
     point = model.points[attempt.point]
+    if _can_stand_still(machine):
+        return point.kind in (PointKind.REPLY, PointKind.FINISH, PointKind.ABORT)
     if not (is_fused(machine) or model.is_composed) or (
         model.has_observable_locks and holds_any_lock(machine.terms, attempt.locks)
     ):
@@ -466,7 +489,7 @@ def _is_eager(machine: Machine) -> bool:
     if point.kind == PointKind.REPLY:
         return model.monitor != Monitor.SERIALIZATION and attempt.awaited_input == NONE
     if point.kind in (PointKind.EMIT, PointKind.SEND):
-        return _only_adds_inputs(machine, point)
+        return _only_adds_inputs(machine, point) or can_send_eagerly(machine, point)
     if point.kind == PointKind.READ:
         return _reads_constant_row(machine, point)
     if point.kind == PointKind.COMMIT:
@@ -486,6 +509,7 @@ def _needs_crash(machine: Machine) -> bool:
     model, point = machine.model, machine.model.points[machine.actor.point]
     is_recorded = point.kind == PointKind.REPLY or point.is_rejected or model.can_abandon
     is_needed = not is_relaxed(machine) or (model.has_recovery and is_recorded)
+    is_needed = (is_needed or point.kind == PointKind.SEND) and not machine.scenario.is_baseline
     is_free = point.kind == PointKind.REPLY and point.reply_kind == ReplyKind.LOST
     return (
         is_needed
@@ -509,7 +533,10 @@ def _run_block(machine: Machine) -> bool:
     Return whether the attempt crashes after them.
     """
     transition = machine.transition
+    # Such a call can follow the selection of a poller, which is then the step of any kind.
+    is_visible = is_eager_call(machine, machine.model.points[machine.actor.point])
     _run_step(machine)
+    transition.is_visible |= is_visible
     while transition.is_atomic and _is_unnoticed(machine):
         if transition.choice_index >= _MAX_BLOCK_CHOICES:
             return False
@@ -537,7 +564,7 @@ def _restrict_baseline(machine: Machine) -> None:
     for index in range(0, actions.count, ACTION_WORD_COUNT):
         kind = actions.words[index]
         if ActionKind.CRASH <= kind <= ActionKind.LAG and kind != ActionKind.EXPIRE:
-            add_acting_input(machine, CellKind.FAULTED_INPUTS)
+            mark_acting_input(machine, CellKind.FAULTED_INPUTS)
     if has_shared_target(machine):
         machine.transition.status = Status.DISABLED
 
@@ -572,7 +599,7 @@ def continue_attempt(machine: Machine) -> None:
     can_become_stale = get_acting_input(machine).can_become_stale and not attempt.is_stale
     fault_count = 2 if can_become_stale and not machine.scenario.is_baseline else 1
     fault = 0 if have_faults_stopped(machine) else choose_alternative(machine, 1 + fault_count)
-    is_crash = fault == 1
+    is_crash, can_stand_still = fault == 1, _can_stand_still(machine)
     if fault == 2:
         record_action(machine, ActionKind.STALE, NULL)
         attempt.is_stale = True
@@ -591,7 +618,9 @@ def continue_attempt(machine: Machine) -> None:
             end_request(machine, FALSE)
     elif transition.status == Status.FAILED:
         _count_failure(machine)
-    if machine.model.has_consumers and machine.scenario.is_baseline:
+    if can_stand_still and not is_running(machine) and transition.writes.count == 0:
+        transition.status = Status.DISABLED
+    elif machine.model.has_consumers and machine.scenario.is_baseline:
         _restrict_baseline(machine)
     if not is_running(machine):
         release_all_locks(machine, is_crash)

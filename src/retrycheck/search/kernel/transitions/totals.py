@@ -24,7 +24,7 @@ from retrycheck.search.kernel.terms import (
     push_operand,
     unite_sets,
 )
-from retrycheck.search.kernel.transitions.transition import read_cell
+from retrycheck.search.kernel.transitions.observations import read_history
 from retrycheck.search.kernel.words import fill_words, has_bit
 from retrycheck.search.native.primitives import compiled, get_slice, inlined
 from retrycheck.search.native.records import Vector
@@ -41,7 +41,7 @@ def _count_total(machine: Machine, inputs: int) -> Vector:
             scenario.inputs[index].class_index == index or scenario.inputs[index].shares_row
         )
         if has_entries and has_bit(inputs & ~scenario.uncounted_inputs, index):
-            history = read_cell(machine, scenario.inputs[index].history_cell)
+            history = read_history(machine, index)
             entries = get_elements(machine.terms, history)
             for item in range(len(entries)):
                 entry = get_payload(entries[item])
@@ -61,7 +61,7 @@ def _read_checked_history(machine: Machine, input_index: int) -> int:
     for index in range(scenario.input_count * is_checked):
         is_linked = are_linked(machine, input_index, index)
         if index == input_index or (is_linked and not has_bit(scenario.uncounted_inputs, index)):
-            entries = read_cell(machine, scenario.inputs[index].history_cell)
+            entries = read_history(machine, index)
             history = unite_sets(machine.terms, history, entries)
     return history
 
@@ -177,7 +177,7 @@ def _add_fallbacks(machine: Machine, kind: Violation, counts: Vector) -> None:
     for input_index in range(scenario.input_count):
         is_checked = has_bit(scenario.active_inputs & scenario.monitored_inputs, input_index)
         for item in range(0, len(fallbacks) * is_checked, 2):
-            history = read_cell(machine, scenario.inputs[input_index].history_cell)
+            history = read_history(machine, input_index)
             faults, has_fault = get_list(model, fallbacks[item + 1]), False
             for index in range(len(faults)):
                 has_fault |= has_member(machine.terms, history, make_number(faults[index]))

@@ -5,6 +5,7 @@ Every read of the state goes through `_record_read`, so the memo knows all that 
 
 from retrycheck.search.kernel.accessors import (
     counts_copies,
+    counts_first_start,
     get_acting_input,
     get_operation,
     get_table,
@@ -26,8 +27,6 @@ from retrycheck.search.kernel.stacks import push_word
 from retrycheck.search.kernel.tables import (
     MAX_INPUT_COUNT,
     NONE,
-    REJECTION_ENTRY,
-    Monitor,
     Violation,
 )
 from retrycheck.search.kernel.terms import (
@@ -103,6 +102,17 @@ def read_summary(machine: Machine, cell_index: int) -> int:
     flags = machine.dictionary.codes[cell_index]
     _record_read(machine, cell_index, flags)
     return flags
+
+
+@compiled
+def has_running_attempt(machine: Machine, input_index: int) -> bool:
+    """The moves of the actor then depend on all slots, so only rare steps should ask this."""
+    dictionary, has_attempt = machine.dictionary, False
+    for slot in range(dictionary.slot_count):
+        code = dictionary.codes[slot]
+        _record_read(machine, slot, code)
+        has_attempt |= code != 0 and dictionary.attempts[code].input_index == input_index
+    return has_attempt
 
 
 @compiled
@@ -335,13 +345,6 @@ def add_entry(machine: Machine, owner: Input, entry: int) -> None:
 
 
 @compiled
-def record_observation(machine: Machine, entry: int) -> None:
-    is_copied = get_acting_input(machine).can_be_copy and entry != REJECTION_ENTRY
-    if (machine.transition.monitor == Monitor.RECOVERABILITY or is_copied) and entry != NONE:
-        add_entry(machine, get_acting_input(machine), entry)
-
-
-@compiled
 def defer_effect(machine: Machine, step_index: int, is_change: int, message: int) -> None:
     effect = make_triple(machine.terms, make_number(step_index), is_change, message)
     machine.actor.effects = append_element(machine.terms, machine.actor.effects, effect)
@@ -365,7 +368,8 @@ def get_retry_limit(machine: Machine) -> int:
     model, operation = machine.model, get_operation(machine, machine.actor.input_index)
     can_redeliver = operation.can_redeliver_running or operation.can_redeliver_settled
     is_merged = can_redeliver and has_relaxed_deliveries(machine, machine.actor.input_index)
-    return model.retry_limit + is_merged * model.redelivery_limit
+    limit = model.retry_limit + is_merged * model.redelivery_limit
+    return limit + counts_first_start(machine, machine.actor.input_index)
 
 
 @compiled
