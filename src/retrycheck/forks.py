@@ -1,12 +1,16 @@
 """A parallel map over forked processes, which inherit their input and exist for one call."""
 
 import contextlib
+import itertools
+import math
 import os
 import pickle
 import signal
+import threading
 from collections.abc import Callable, Generator, Iterator, Sequence
 from multiprocessing.connection import Connection, Pipe, wait
-from typing import Any, NoReturn, cast
+from queue import SimpleQueue
+from typing import Any, cast
 
 from retrycheck.cores import find_cpu_quota, list_allowed_cores
 from retrycheck.memory import measure_free_bytes
@@ -16,7 +20,9 @@ from retrycheck.orphans import set_parent_death_signal
 _MAX_PROCESS_COUNT = 8
 # The entries of memos are mostly bytes, which take little decoding.
 _MAX_FILLING_COUNT = 16
-
+# The first indexes of so many chunks fit into the smallest buffer of a pipe.
+_MAX_CHUNK_COUNT = 1024
+_INDEX_BYTES = 4
 
 _is_forking_enabled = True
 
@@ -53,26 +59,28 @@ def poll_forks(
     max_process_count: int = _MAX_PROCESS_COUNT,
     *,
     must_fork: bool = False,
+    runs_ahead: bool = False,
 ) -> Generator[bytes | None, None, None]:
     """Like `map_in_forks`, but also yield `None` whenever a wait times out.
 
     A result that no process has delivered is empty, and left to the caller. So are all, if only one
-    process would compute them, unless `must_fork`.
+    process would compute them, unless `must_fork`. A process gets its indexes in ascending order.
+    With `runs_ahead`, it keeps its results and goes on while the caller reads none.
     """
     process_count = min(core_count or count_usable_cores(), max_process_count, count)
     process_count = _limit_by_memory(
         process_count if _is_forking_enabled else min(process_count, 1)
     )
     parent_pid, pids = os.getpid(), list[int]()
-    # The indexes whose results each connection has yet to deliver.
-    pending: dict[Connection, Iterator[int]] = {}
+    pending = set[Connection]()
     results: dict[int, bytes] = {}
     try:
-        for offset in range(process_count if process_count > 1 or must_fork else 0):
-            try:
-                pids.append(_start_process(function, range(offset, count, process_count), pending))
-            except OSError:
-                break
+        if process_count > 1 or must_fork:
+            with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+                queue = _IndexQueue(count, process_count)
+                stack.callback(os.close, queue.descriptor)
+                for index in range(process_count):
+                    pids.append(_start_process(function, queue, index, pending, runs_ahead))
         for index in range(count):
             while index not in results and pending:
                 _receive_results(pending, results, timeout_seconds)
@@ -127,42 +135,79 @@ def _limit_by_memory(process_count: int) -> int:
     return max(1, min(process_count, memory_limited_count))
 
 
+class _IndexQueue:
+    """Gives each index to one process: its own first, and then the next that no other has taken."""
+
+    def __init__(self, count: int, process_count: int) -> None:
+        self._count, self._chunk_size = count, max(1, math.ceil(count / _MAX_CHUNK_COUNT))
+        self.descriptor, writer = os.pipe()
+        starts = range(process_count, count, self._chunk_size)
+        os.write(writer, b"".join(start.to_bytes(_INDEX_BYTES) for start in starts))
+        os.close(writer)
+
+    def iter_indexes(self, process_index: int) -> Iterator[int]:
+        yield process_index
+        while encoded := os.read(self.descriptor, _INDEX_BYTES):
+            start = int.from_bytes(encoded)
+            yield from range(start, min(start + self._chunk_size, self._count))
+
+
 def _start_process(
-    function: Callable[[int], bytes], indexes: range, pending: dict[Connection, Iterator[int]]
+    function: Callable[[int], bytes],
+    queue: _IndexQueue,
+    process_index: int,
+    pending: set[Connection],
+    runs_ahead: bool,
 ) -> int:
     """Add the connection of a new process to `pending`, and return its process ID."""
     reader, writer = Pipe()  # A socket pair, which buffers more than a pipe.
-    pending[reader] = iter(indexes)
+    pending.add(reader)
     with writer:
         if (pid := os.fork()) == 0:
-            _send_results(function, indexes, writer)
+            try:
+                _detach_process(writer.fileno(), queue.descriptor)
+                _send_results(function, queue.iter_indexes(process_index), writer, runs_ahead)
+            finally:
+                os._exit(0)
     return pid
 
 
-def _send_results(function: Callable[[int], bytes], indexes: range, writer: Connection) -> NoReturn:
-    try:
-        # An inherited socket or lock would outlive a killed parent, and an inherited reader would
-        # keep `send_bytes` from failing after the parent's death.
-        signal.set_wakeup_fd(-1)
-        set_parent_death_signal()
-        os.closerange(0, writer.fileno())
-        os.closerange(writer.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
-        for index in indexes:
-            writer.send_bytes(function(index))
-    finally:
-        os._exit(0)
+def _detach_process(*kept_descriptors: int) -> None:
+    # An inherited socket or lock would outlive a killed parent, and an inherited reader would keep
+    # `send_bytes` from failing after the parent's death.
+    signal.set_wakeup_fd(-1)
+    set_parent_death_signal()
+    limits = (-1, *sorted(kept_descriptors), os.sysconf("SC_OPEN_MAX"))
+    for low, high in itertools.pairwise(limits):
+        if low + 1 < high:
+            os.closerange(low + 1, high)
+
+
+def _send_results(
+    function: Callable[[int], bytes], indexes: Iterator[int], writer: Connection, runs_ahead: bool
+) -> None:
+    messages = (index.to_bytes(_INDEX_BYTES) + function(index) for index in indexes)
+    if not runs_ahead:
+        for message in messages:
+            writer.send_bytes(message)
+        return
+    backlog = SimpleQueue[bytes]()
+    sender = threading.Thread(target=lambda: list(map(writer.send_bytes, iter(backlog.get, b""))))
+    sender.start()
+    for message in messages:
+        backlog.put(message)
+    backlog.put(b"")
+    sender.join()
 
 
 def _receive_results(
-    pending: dict[Connection, Iterator[int]],
-    results: dict[int, bytes],
-    timeout_seconds: float | None,
+    pending: set[Connection], results: dict[int, bytes], timeout_seconds: float | None
 ) -> None:
-    for connection in cast(list[Connection], wait(list(pending), timeout_seconds)):
+    for connection in cast(list[Connection], wait(pending, timeout_seconds)):
         try:
-            result = connection.recv_bytes()
+            message = connection.recv_bytes()
         except (EOFError, OSError):
-            del pending[connection]
+            pending.remove(connection)
             connection.close()
         else:
-            results[next(pending[connection])] = result
+            results[int.from_bytes(message[:_INDEX_BYTES])] = message[_INDEX_BYTES:]

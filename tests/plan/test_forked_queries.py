@@ -11,6 +11,7 @@ from retrycheck import forks
 from retrycheck.model.loader import ModelLoader
 from retrycheck.planner import forked_queries
 from retrycheck.planner.planner import Planner, ServicePlan
+from retrycheck.relations.index import ModelIndex
 from retrycheck.schema.options import RunOptions
 
 
@@ -47,6 +48,22 @@ def test_forks_give_the_hazards_and_the_derived_relations_of_one_process(company
         files = company.files | edit.changed_files
         assert plan_files(planner, loader, files)[1] == plan_files(Planner(""), loader, files)[1]
     assert pids == []
+
+
+def test_lints_of_a_first_plan_start_before_its_collisions(company, monkeypatch):
+    model, others = ModelLoader().load(company.files).model, set(psutil.Process().children())
+    create_comparison, fork_counts = ModelIndex._create_comparison, []
+
+    def count_forks(*arguments):
+        fork_counts.append(len(set(psutil.Process().children()) - others))
+        return create_comparison(*arguments)
+
+    monkeypatch.setattr(ModelIndex, "_create_comparison", count_forks)
+    steps = Planner("").iter_planning_steps(model, RunOptions())
+    next(step for step in steps if fork_counts)
+    assert fork_counts == [2]
+    steps.close()
+    assert set(psutil.Process().children()) <= others
 
 
 def test_stopped_planning_ends_its_forks(company):

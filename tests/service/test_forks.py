@@ -1,11 +1,13 @@
 import errno
+import mmap
 import os
 import signal
 import socket
 
 import pytest
 
-from retrycheck.forks import map_in_forks
+from retrycheck.forks import map_in_forks, poll_forks
+from tests.support.cluster import wait_until
 
 # Exceeds the buffer of a socket, so a process blocks until its parent reads the result.
 RESULT_BYTES = 2**20
@@ -25,7 +27,7 @@ def assert_reaped(pids):
             os.waitpid(pid, os.WNOHANG)
 
 
-@pytest.mark.parametrize("count", [0, 1, 2, 50])
+@pytest.mark.parametrize("count", [0, 1, 2, 50, 5000])
 def test_results_are_in_order(count):
     assert list(map_in_forks(format_index, count, 3)) == list(map(format_index, range(count)))
 
@@ -34,6 +36,31 @@ def test_each_core_gets_a_process_that_ends_with_the_call():
     pids = set(map(int, map_in_forks(format_pid, 9, 3)))
     assert len(pids) == 3 and os.getpid() not in pids
     assert_reaped(pids)
+
+
+def test_other_processes_take_the_indexes_behind_a_slow_one():
+    finished = mmap.mmap(-1, 20)
+
+    def wait_for_others(index):
+        wait_until(lambda: index or all(finished[1:]))
+        finished[index] = 1
+        return b"%d" % os.getpid()
+
+    slow_pid, *pids = map_in_forks(wait_for_others, 20, 2)
+    assert slow_pid not in pids
+
+
+def test_processes_run_ahead_of_a_caller_that_reads_nothing():
+    finished = mmap.mmap(-1, 20)
+
+    def mark_finished(index):
+        finished[index] = 1
+        return format_pid(index)
+
+    results = poll_forks(mark_finished, 20, None, 2, runs_ahead=True)
+    first = next(results)
+    wait_until(lambda: all(finished[:]))
+    assert {len(result) for result in (first, *results)} == {RESULT_BYTES}
 
 
 def test_closing_the_iterator_ends_the_processes():

@@ -113,7 +113,10 @@ def _merge_queries(job: QueryJob, queries: Iterable[Query | None]) -> FormQuerie
 def iter_query_results(
     forms: Sequence[DerivedRelations], jobs: Sequence[QueryJob]
 ) -> Generator[FormQueries | None, None, None]:
-    """Yield all queries of the operation of each of `jobs`, and `None` while it waits for them."""
+    """Yield all queries of the operation of each of `jobs`, and `None` while it waits for them.
+
+    The first `None` tells that the forks have started. They go on while the caller does other work.
+    """
     runner = _Runner(forms)
     # A query is often much faster than it was, as more is memoized. The first jobs show how much.
     spent_seconds, expected_seconds, later_seconds = 0.0, 0.0, sum(job.seconds for job in jobs)
@@ -138,10 +141,13 @@ def iter_query_results(
         len(batches),
         _POLL_SECONDS,
         max_process_count=fork_count,
+        runs_ahead=True,
     )
     with contextlib.closing(results):
+        contents = itertools.chain([next(results)], results)
+        yield None
         for batch in batches:
-            while (content := next(results)) is None:
+            while (content := next(contents)) is None:
                 yield None
             if content:
                 yield from runner.decode_batch(batch, content)

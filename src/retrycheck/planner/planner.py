@@ -4,9 +4,11 @@ Nothing is invalidated. Every memo key holds all that its value was derived from
 produces new keys, and the cost of planning a run is proportional to what its edit changed.
 """
 
+import contextlib
 import itertools
 from collections.abc import Collection, Generator, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from typing import Any, cast
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -27,7 +29,7 @@ from retrycheck.planner.derivations import (
     select_readers,
     update_queries,
 )
-from retrycheck.planner.forked_queries import iter_query_results
+from retrycheck.planner.forked_queries import FormQueries, iter_query_results
 from retrycheck.planner.typed_hazards import (
     FORMS,
     FormState,
@@ -61,7 +63,7 @@ from retrycheck.premises.slicing import (
     is_slice_adapted,
 )
 from retrycheck.premises.static_premises import StaticPremises
-from retrycheck.relations.index import ModelIndex
+from retrycheck.relations.index import ModelIndex, Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.views import DerivedRelations, create_view
 from retrycheck.schema.goals import Goal
@@ -78,7 +80,7 @@ _RECENT_PLAN_COUNT = 4
 _MAX_DRAFT_COUNT = 4
 # The checks of a large run start in batches of this size, while its other services are planned.
 EARLY_BATCH_SIZE = 256
-# So many batches keep the workers busy while a first plan finds its collisions.
+# So many batches keep the workers busy while a first plan writes the forms of its model.
 _EARLY_BATCH_COUNT = 3
 
 
@@ -241,7 +243,8 @@ class RunPlan:
         return [get_service_name(channel.name)]
 
 
-PlanningSteps = Generator[RunPlan | ServicePlan | list[ServicePlan] | None, None, None]
+_Step = RunPlan | ServicePlan | list[ServicePlan] | None
+PlanningSteps = Generator[_Step, None, None]
 # The context of a service without its hazards, and the reads from which it was built.
 _Draft = tuple[ServiceContext, set[Subject]]
 
@@ -286,14 +289,24 @@ class Planner:
         for name in sorted(replaced & model.services.keys()):
             self._get_profile(model.services[name]).get_normal_profile()
             yield None
-        index = yield from self._build_index(model, options, parent)
-        changes = find_changes(parent.index.relations, index.relations) if parent else set()
-        derived = DerivedRelations(index.relations, parent.derived if parent else None, changes)
-        parent = parent or RunPlan(index, options, derived)
+        index, early_drafts = self._take_index(model, parent), None
+        if parent is None:
+            # Its lints run in forks, while this process starts the checks and finds the collisions.
+            early_drafts = self._iter_early_drafts(index, options)
+            yield from self._advance_index(
+                index, itertools.islice(early_drafts, _EARLY_BATCH_COUNT)
+            )
+            changes = set[Subject]()
+            derived = DerivedRelations(_hide_collisions(index.relations), None, changes)
+            parent = RunPlan(index, options, derived)
+        else:
+            yield from self._advance_index(index, index.collision_steps)
+            changes = find_changes(parent.index.relations, index.relations)
+            derived = DerivedRelations(index.relations, parent.derived, changes)
         forms = list[FormUpdate]()
         for form, state in zip(FORMS, parent.forms, strict=True):
             forms.append(FormUpdate(form, index, derived, changes, state))
-            yield None
+            yield from self._advance_index(index, [None]) if early_drafts else [None]
         plan = RunPlan(
             index,
             options,
@@ -320,10 +333,20 @@ class Planner:
             plan.settling_ids.pop(name, None)
         ordered = _sort_services(index, names & index.profiles.keys())
         jobs = {name: list(iter_query_jobs(lints[name])) for name in ordered}
-        results = iter_query_results(
+        query_steps = iter_query_results(
             [derived, *(form.plan.derived if form.plan else derived for form in forms)],
             [job for group in jobs.values() for job in group],
         )
+        results: Iterator[FormQueries | None] = query_steps
+        if early_drafts is not None:
+            with contextlib.ExitStack() as stack:
+                stack.callback(query_steps.close)
+                first = list(itertools.takewhile(lambda found: found is not None, query_steps))
+                results = itertools.chain(first, query_steps)
+                steps = itertools.chain(early_drafts, index.collision_steps)
+                yield from self._advance_index(index, steps)
+                stack.pop_all()
+            derived.relations = index.relations
         self._active_plans.append(plan)
         try:
             edited = replaced & stale & jobs.keys() & parent.services.keys()
@@ -357,37 +380,36 @@ class Planner:
             raise
         finally:
             self._active_plans.remove(plan)
-            results.close()
+            query_steps.close()
         self._recent_plans = [plan, *self._recent_plans][:_RECENT_PLAN_COUNT]
         self.base_plan = self.base_plan or plan
         if parent is self._unfinished_plan:
             self._unfinished_plan = None
         yield plan
 
-    def _build_index(
-        self, model: Model, options: RunOptions, parent: RunPlan | None
-    ) -> Generator[list[ServicePlan] | None, None, ModelIndex]:
-        """No task depends on a collision, so the longest checks of a first plan precede those."""
+    def _take_index(self, model: Model, parent: RunPlan | None) -> ModelIndex:
         index, self._unfinished_index = self._unfinished_index, None
         if index is None or index.model != model:
             previous = parent.index if parent else None
             index = ModelIndex(model, self._get_profile, previous, defers_collisions=True)
+        return index
+
+    def _advance_index(self, index: ModelIndex, steps: Iterable[_Step]) -> Iterator[_Step]:
+        """Yield `steps`. If they are stopped, a later run continues the collisions of `index`."""
         try:
-            if parent is None:
-                yield from self._iter_early_drafts(index, options)
             # `yield from` would close the steps along with this generator.
-            for _ in index.collision_steps:
-                yield None
+            for step in steps:  # noqa: UP028
+                yield step
         except GeneratorExit:
             self._unfinished_index = index
             raise
-        return index
 
     def _iter_early_drafts(
         self, index: ModelIndex, options: RunOptions
     ) -> Iterator[list[ServicePlan]]:
+        """No task depends on a collision or a hazard, so a first plan starts its checks at once."""
         plan = RunPlan(index, options, DerivedRelations(index.relations, None, set()))
-        for names in itertools.islice(_iter_service_batches(index), _EARLY_BATCH_COUNT):
+        for names in _iter_service_batches(index):
             yield [self._get_service_plan(plan, n, _build_draft(plan, n)[0], ()) for n in names]
 
     def _plan_service(
@@ -450,6 +472,12 @@ class Planner:
             found = ServicePlan(profile, context, options, self._key_salt, self._members)
             self._service_plans[key] = found
         return found
+
+
+def _hide_collisions(relations: Relations) -> Relations:
+    """No lint reads them. One that did would fail, and not take them to be absent."""
+    missing = cast(Any, None)
+    return relations._replace(identity_collisions=missing, shared_keys=missing)
 
 
 def _sort_services(index: ModelIndex, names: Iterable[str]) -> list[str]:
