@@ -7,7 +7,7 @@ be applied, so a key that some branch replaces counts as replaced.
 from __future__ import annotations
 
 import functools
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple, TypeVar
 
 from retrycheck.analysis.cell_accesses import get_assignments
@@ -360,6 +360,11 @@ class Attempt:
             attempts.append(attempt)
         return attempts
 
+    def list_named_receivers(self, step: Step, names: Collection[str]) -> list[Attempt]:
+        if isinstance(step, Publish):
+            return self.list_subscribers(step, names)
+        return [attempt for attempt in self.list_receivers(step) if attempt.name in names]
+
     def _iter_receivers(self, site: StepInstance) -> Iterator[Attempt]:
         if isinstance(step := site.step, Publish):
             yield from self.list_subscribers(step, list_subscribers(self.relations, step.topic))
@@ -449,6 +454,7 @@ def iter_reached_sites(
     list_receivers: Callable[[StepInstance], list[Attempt]] = lambda s: s.attempt.list_receivers(
         s.step
     ),
+    list_sites: Callable[[Attempt], list[StepInstance]] = Attempt.list_sites,
 ) -> Iterator[StepInstance]:
     """Yield `starts`, and the steps of the receivers of each step that `is_followed`.
 
@@ -469,7 +475,7 @@ def iter_reached_sites(
                 continue
             messages.add(message)
         for receiver in list_receivers(site):
-            pending += receiver.list_sites()
+            pending += list_sites(receiver)
 
 
 def iter_called_sites(attempt: Attempt) -> Iterator[StepInstance]:

@@ -1,5 +1,6 @@
 """Values that one operation reads for an input, and that another advances or resets for it."""
 
+import functools
 from collections.abc import Iterator
 
 from retrycheck.analysis.cell_accesses import (
@@ -9,7 +10,7 @@ from retrycheck.analysis.cell_accesses import (
     can_share_row,
     get_assignments,
 )
-from retrycheck.analysis.data_flows import is_marked_as_work
+from retrycheck.analysis.data_flows import DataFlow, Use, is_marked_as_work, memoize_by_step
 from retrycheck.analysis.footprints import Channel, is_send
 from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.lints.chains import Chains, Invocation, InvocationWrite, is_handoff
@@ -45,29 +46,42 @@ def iter_allocated_numbers(chains: Chains, profile: ServiceProfile, name: str) -
     if not (footprint.callees or has_reader):
         return
     first = chains.get_first_invocation(name)
+    list_advances = functools.cache(functools.partial(_map_advanced_cells, chains, name))
+    list_numbered_work = functools.cache(
+        lambda cell: list(_iter_numbered_work(chains, first, cell))
+    )
+    list_readers = functools.cache(functools.partial(_collect_later_readers, chains))
     for step in filter(is_marked_as_work, footprint.steps):
         for write in first.preconditions.get_writes(step):
-            if _is_advance(chains, first, write):
-                yield from _check_own_reads(chains, first, step, write)
-                yield from _check_later_reads(chains, first, step, write.cell)
+            cell = write.cell
+            if _can_advance(first, write) and any(
+                can_overlap(each, cell) for each in list_advances().get(cell.table, ())
+            ):
+                yield from _check_own_reads(chains, first, step, write, list_numbered_work(cell))
+                readers = list_readers(cell.table, cell.column)
+                yield from _check_later_reads(chains, first, step, cell, readers)
 
 
-def _is_advance(chains: Chains, first: Invocation, write: CellWrite) -> bool:
-    """Tell whether `write` adds a literal to a shared cell, or generates it, and compares none."""
+def _can_advance(first: Invocation, write: CellWrite) -> bool:
+    """Tell whether `write` computes a shared cell, and compares none."""
     cell = write.cell
     if not cell.column or write.value is not None or None in cell.key:
         return False
     if any(each.table == cell.table for each in write.compared):
         return False
-    return can_share_row(first.analysis.operation.input.identity, cell, cell) and any(
-        not (each.value or flow.collect_fields(values) or flow.collect_uses(values))
-        for name in list_transitive_callees(chains.relations, first.name)
-        for each in chains.list_writes(name)
-        if can_overlap(each.cell, cell)
-        for flow, values in [
-            (each.invocation.analysis.flow, [get_assignments(each.step)[cell.column]])
-        ]
-    )
+    return can_share_row(first.analysis.operation.input.identity, cell, cell)
+
+
+def _map_advanced_cells(chains: Chains, name: str) -> dict[str, list[Cell]]:
+    """Return by table the cells that `name` or a callee generates, or raises by a literal."""
+    cells: dict[str, list[Cell]] = {}
+    for callee in list_transitive_callees(chains.relations, name):
+        for write in (each for each in chains.list_writes(callee) if each.cell.column):
+            flow = write.invocation.analysis.flow
+            values = [get_assignments(write.step)[write.cell.column]]
+            if not (write.value or flow.collect_fields(values) or flow.collect_uses(values)):
+                cells.setdefault(write.cell.table, []).append(write.cell)
+    return cells
 
 
 def _describe_allocation(cell: Cell, work: Step) -> str:
@@ -80,11 +94,11 @@ def _describe_allocation(cell: Cell, work: Step) -> str:
 
 
 def _check_own_reads(
-    chains: Chains, first: Invocation, step: Step, write: CellWrite
+    chains: Chains, first: Invocation, step: Step, write: CellWrite, uses: list[tuple[Step, Step]]
 ) -> Iterator[Hazard]:
     """A search judges the pairs of a read and a write in which neither step is a call."""
     analysis, cell = first.analysis, write.cell
-    for reader, work in _iter_numbered_work(chains, first, cell):
+    for reader, work in uses:
         is_remote = reader is not step and Call in (type(reader), type(step))
         if is_remote and analysis.flow.can_both_run(step, work):
             start, end = sorted((reader, step), key=lambda each: each.index)
@@ -93,27 +107,31 @@ def _check_own_reads(
             yield check_section(chains.relations, section, first.name, [write], reason, target)
 
 
-def _check_later_reads(
-    chains: Chains, first: Invocation, step: Step, cell: Cell
-) -> Iterator[Hazard]:
-    """Find a subscriber or a poller that reads `cell`, itself or through a query."""
-    relations, flow, (service, _, table) = (
-        chains.relations,
-        first.analysis.flow,
-        cell.table.partition("."),
-    )
-    followed = set[str]()
+def _collect_later_readers(chains: Chains, qualified_table: str, column: str) -> frozenset[str]:
+    """Return the operations that read that column, themselves or by a query, and their relays."""
+    relations, (service, _, table) = chains.relations, qualified_table.partition(".")
+    readers = set[str]()
     for name, footprint in relations.profiles[service].footprints.items():
         is_reader = table in footprint.tested_tables - footprint.written_tables
-        if is_reader and cell.column in footprint.field_uses.columns:
+        if is_reader and column in footprint.field_uses.columns:
             callers = relations.upstream_operations.get(Channel(name, is_topic=False), ())
-            followed.update(
+            readers.update(
                 [caller.operation for caller in callers] if footprint.is_request else [name]
             )
-    followed = add_relays(relations, followed)
-    for handoff in filter(is_handoff, flow.steps if followed else ()):
-        invocations = chains.list_invocations(first, [handoff], frozenset(followed), False)
-        for invocation in invocations if flow.can_both_run(step, handoff) else ():
+    return frozenset(add_relays(relations, readers))
+
+
+def _check_later_reads(
+    chains: Chains, first: Invocation, step: Step, cell: Cell, readers: frozenset[str]
+) -> Iterator[Hazard]:
+    """Find a subscriber or a poller among `readers` that reads `cell`."""
+    flow = first.analysis.flow
+    for handoff in filter(is_handoff, flow.steps if readers else ()):
+        can_follow = flow.can_both_run(step, handoff)
+        invocations = (
+            chains.list_invocations(first, [handoff], readers, False) if can_follow else ()
+        )
+        for invocation in invocations:
             is_later = invocation.is_deferred and not invocation.is_optional
             for _, work in _iter_numbered_work(chains, invocation, cell) if is_later else ():
                 reason = _describe_allocation(cell, work)
@@ -132,12 +150,19 @@ def iter_number_uses(
 ) -> Iterator[tuple[Step, Step]]:
     """Yield each read of `cell` with the work that has its value, or needs it to be one number."""
     analysis, flow = invocation.analysis, invocation.analysis.flow
-    for work in (step for step in flow.steps if _is_work_of_input(chains, invocation, step, cell)):
-        tests = filter(_is_number_test, flow.iter_nodes(flow.list_conditions(work)))
-        for use in sorted(flow.collect_uses([*get_expressions(work), *tests])):
+    for work in filter(is_marked_as_work, flow.steps):
+        for use in _list_number_uses(flow, work):
             reader, cells = flow.steps[use.step_index], analysis.list_cells(use)
-            if cell in map(invocation.translate_cell, cells):
+            if cell in map(invocation.translate_cell, cells) and _is_work_of_input(
+                chains, invocation, work, cell
+            ):
                 yield reader, work
+
+
+@memoize_by_step
+def _list_number_uses(flow: DataFlow, work: Step) -> list[Use]:
+    tests = filter(_is_number_test, flow.iter_nodes(flow.list_conditions(work)))
+    return sorted(flow.collect_uses([*get_expressions(work), *tests]))
 
 
 def _is_number_test(node: Expression) -> bool:

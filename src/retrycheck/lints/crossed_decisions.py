@@ -1,17 +1,18 @@
 """Two operations that exclude each other only by messages, which can cross."""
 
 import functools
-import itertools
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import is_marked_as_work
 from retrycheck.analysis.footprints import Channel
-from retrycheck.lints.attempts import Attempt, iter_reached_sites
-from retrycheck.lints.repeated_work import map_work
+from retrycheck.lints.attempts import Attempt, StepInstance, iter_reached_sites
+from retrycheck.lints.fan_out import WORK_LEVEL
+from retrycheck.lints.repeated_work import list_work_sites, map_work
 from retrycheck.lints.successors import create_successor
 from retrycheck.lints.version_guards import is_column, list_guards
+from retrycheck.lints.work_targets import can_lead_to_work
 from retrycheck.model.expressions import Binary, Constant
 from retrycheck.model.steps import Publish, Read, Write, get_step_target
 from retrycheck.relations.index import Relations
@@ -144,13 +145,18 @@ def _decide_separately(relations: Relations, *sides: tuple[str, str]) -> bool:
     )
 
 
-@derive_relation()
+@derive_relation(level=WORK_LEVEL)
 def _reaches_work(relations: Relations, name: str, receiver: str | None) -> Mapping[None, bool]:
     """The work of `receiver`, which tests the copy of the other side, does not count."""
-    starts = Attempt(relations, name).list_sites()
-    reached = iter_reached_sites(starts, lambda site: site.attempt.name != receiver)
+    starts = list_work_sites(Attempt(relations, name))
     # Its own steps come first, as following a publish costs an attempt of each subscriber.
-    sites = itertools.chain(starts, reached)
+    if name != receiver and map_work(starts):
+        return {None: True}
+
+    def is_followed(site: StepInstance) -> bool:
+        return site.attempt.name != receiver and can_lead_to_work(site)
+
+    sites = iter_reached_sites(starts, is_followed, list_sites=list_work_sites)
     return {None: any(map_work([site]) for site in sites if site.attempt.name != receiver)}
 
 

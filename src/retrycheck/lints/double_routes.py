@@ -8,15 +8,23 @@ that reports a failure or only stores generated identifiers.
 import functools
 import itertools
 from collections.abc import Hashable, Iterator, Mapping
+from typing import Any
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.footprints import Channel, get_output_channel, is_send
 from retrycheck.lints.attempts import Attempt, OpaqueValue, StepInstance, TracedValue
-from retrycheck.lints.fan_out import WORK_LEVEL, guard_fan_out, iter_all_sites, map_relayed_work
+from retrycheck.lints.fan_out import (
+    WORK_LEVEL,
+    guard_fan_out,
+    iter_all_sites,
+    map_relayed_work,
+    select_common_targets,
+    select_reached_targets,
+)
 from retrycheck.lints.relays import list_failure_sites
-from retrycheck.lints.repeated_jobs import group_subscribers
+from retrycheck.lints.repeated_jobs import list_subscribers
 from retrycheck.lints.repeated_work import (
-    Target,
+    StoredKey,
     Work,
     collect_keys,
     collect_payload,
@@ -25,13 +33,21 @@ from retrycheck.lints.repeated_work import (
     have_different_sends,
     is_same_work,
     iter_repeats,
+    iter_until_failure,
     map_work,
     record_failures,
 )
 from retrycheck.lints.resends import iter_repeat_hazards
 from retrycheck.lints.return_paths import ANY_FIELD, map_field_sources
 from retrycheck.lints.version_guards import is_increment
-from retrycheck.lints.work_targets import collect_common_targets
+from retrycheck.lints.work_records import (
+    RecordedWork,
+    SubscriberGroups,
+    group_subscribers,
+    map_signatures,
+    record_work,
+    select_subscribers,
+)
 from retrycheck.model.expressions import Constant
 from retrycheck.model.steps import (
     Call,
@@ -44,6 +60,7 @@ from retrycheck.model.steps import (
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.relays import list_relayed_topics
+from retrycheck.relations.traced_relations import derive_trace
 from retrycheck.relations.views import derive_relation
 from retrycheck.slices.values import Hazard
 
@@ -86,13 +103,13 @@ def _iter_own_routes(relations: Relations, profile: ServiceProfile, name: str) -
             continue
         if have_different_sends(first, second):
             continue
-        if not (targets := collect_common_targets(first, second, failed, is_relayed=True)):
+        if not (targets := select_common_targets(first, second, failed, is_relayed=True)):
             continue
         # A topic costs an attempt of each subscriber, so a call is followed first.
         works = {}
         for site in sorted((first, second), key=lambda site: type(site.step) is Publish):
             works[site] = get_work(site, targets) if targets else {}
-            targets = frozenset(get_work_target(group[0]) for group in works[site].values())
+            targets = select_reached_targets(targets, works[site])
         cause = f"One input is sent to both {' and '.join(map(get_step_target, pair))}"
         for repeat in iter_repeats(works[first], works[second], is_same_work, failed):
             if all(_is_acyclic(work.site) for work in (repeat.first, repeat.second)):
@@ -214,31 +231,37 @@ def _is_acyclic(site: StepInstance) -> bool:
 
 def _iter_shared_failures(relations: Relations, name: str, topic: str) -> Iterator[Hazard]:
     """Two subscribers of one message can both fail, and then both start its compensation."""
-    repeats = _map_failure_work(relations, name)
-    by_label = _group_by_failure_work(relations, topic) if repeats else {}
-    targets = frozenset(get_work_target(group[0]) for group in repeats.values())
-    get_work = functools.cache(lambda sibling: _map_failure_work(relations, sibling, targets))
-    for label, group in repeats.items():
-        for sibling in (other for other in by_label.get(label, ()) if other != name):
+    signatures = _record_failure_work(relations, name)[None]
+    if not signatures:
+        return
+    groups, recorded = _group_by_failure_work(relations, topic), RecordedWork(relations)
+    for label, own in signatures.items():
+        siblings = select_subscribers(groups[label], own, _can_expire)
+        for sibling in (other for other in siblings if other != name):
             cause = f"It and {sibling} can both fail for one message"
-            pairs = iter_repeats(get_work(sibling), {label: group}, is_same_work)
-            yield from (hazards := [h for p in pairs for h in iter_repeat_hazards(name, cause, p)])
-            if any(hazard.reason for hazard in hazards):
+            originals, repeats = (
+                _record_failure_work(relations, n)[label] for n in (sibling, name)
+            )
+            pairs = recorded.iter_repeats(originals, repeats, is_same_work)
+            hazards = (h for pair in pairs for h in iter_repeat_hazards(name, cause, pair))
+            if (yield from iter_until_failure(hazards)):
                 break
 
 
-def _map_failure_work(
-    relations: Relations, name: str, targets: frozenset[Target] | None = None
-) -> dict[Hashable, list[Work]]:
-    return map_relayed_work(list_failure_sites(Attempt(relations, name)), targets)
+def _can_expire(shared_keys: set[StoredKey]) -> bool:
+    return all(key.retention for key in shared_keys)
 
 
-@derive_relation(level=WORK_LEVEL)
-def _list_failure_labels(relations: Relations, name: str) -> Mapping[None, list[Hashable]]:
-    return {None: list(_map_failure_work(relations, name))}
+@derive_trace(level=WORK_LEVEL)
+def _record_failure_work(relations: Relations, name: str) -> Mapping[Hashable, Any]:
+    """Return the records by label, and as the item `None` their signatures."""
+    works = map_relayed_work(list_failure_sites(Attempt(relations, name)))
+    records = {label: list(map(record_work, group)) for label, group in works.items()}
+    return {**records, None: map_signatures(records)}
 
 
 @derive_relation(level=WORK_LEVEL + 1)
-def _group_by_failure_work(relations: Relations, topic: str) -> Mapping[Hashable, list[str]]:
+def _group_by_failure_work(relations: Relations, topic: str) -> Mapping[Hashable, SubscriberGroups]:
     """Only subscribers whose work has a common label can repeat it."""
-    return group_subscribers(relations, topic, _list_failure_labels)
+    names = list_subscribers(relations, topic)
+    return group_subscribers((n, _record_failure_work(relations, n)[None]) for n in names)

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
-from retrycheck.analysis.footprints import Footprint
+from retrycheck.analysis.footprints import Channel, Footprint
 from retrycheck.analysis.key_patterns import can_hold_one_value
 from retrycheck.analysis.reachability import collect_reached_steps, collect_statuses
 from retrycheck.lints.delivery_order import check_delivery_order
@@ -33,6 +33,22 @@ class _Subject(NamedTuple):
     key_types: frozenset[FieldType]
     types: frozenset[FieldType]
     literal_names: frozenset[str]
+
+
+class _CallForm(NamedTuple):
+    """The words and the names of the values of a call, and the outcomes after which it can fail."""
+
+    literals: frozenset[str]
+    names: frozenset[str]
+    awaited_outcomes: frozenset[str]
+
+
+class _Caller(NamedTuple):
+    """The operation `name` receives on `channel`, and has these calls of one external."""
+
+    name: str
+    channel: Channel
+    forms: frozenset[_CallForm]
 
 
 class _ExternalCall(NamedTuple):
@@ -196,10 +212,21 @@ def _iter_creators(
             others = _iter_calls(relations, call.profile, name)
             yield from (other for other in others if _can_create_subject(call, other, outcome))
     own, callers = call.describe_subject(), _group_callers(relations, call.step.target)
+    own_channels = {call.footprint.input_channel, *call.footprint.sends}
+    own_form = frozenset(call.collect_literals()), frozenset(call.step.values)
+
+    def may_create(caller: _Caller) -> bool:
+        """`_can_create_subject` needs this. A query that skips a caller outlasts its edits."""
+        return caller.channel not in own_channels and any(
+            form[:2] != own_form and outcome not in form.awaited_outcomes for form in caller.forms
+        )
+
     for subject in callers["subjects"]:
         has_values = not call.step.key or not own.literal_names.isdisjoint(subject.literal_names)
         types = (item.types if has_values else item.key_types for item in (own, subject))
-        for name in callers[subject] if any(starmap(can_hold_one_value, product(*types))) else ():
+        can_share = any(starmap(can_hold_one_value, product(*types)))
+        names = (c.name for c in (callers[subject] if can_share else ()) if may_create(c))
+        for name in names:
             profile = relations.profiles[get_service_name(name)]
             if profile is not call.profile:
                 others = _iter_calls(relations, profile, name)
@@ -207,13 +234,32 @@ def _iter_creators(
 
 
 @derive_relation()
-def _map_subjects(relations: Relations, service: str) -> Mapping[str, list[tuple[_Subject, str]]]:
+def _map_subjects(
+    relations: Relations, service: str
+) -> Mapping[str, list[tuple[_Subject, _Caller]]]:
     """Return, by external, the subject and the operation of each call of `service`."""
     profile, subjects = relations.profiles[service], defaultdict[str, list[Any]](list)
-    for name in profile.footprints:
-        for call in _iter_calls(relations, profile, name):
-            subjects[call.step.target].append((call.describe_subject(), name))
+    for name, footprint in profile.footprints.items():
+        calls = list(_iter_calls(relations, profile, name))
+        forms = defaultdict[str, set[_CallForm]](set)
+        for call in (each for each in calls if not each.step.compensates):
+            forms[call.step.target].add(_describe_call(relations, call))
+        callers = {
+            target: _Caller(name, footprint.input_channel, frozenset(each))
+            for target, each in forms.items()
+        }
+        for call in (each for each in calls if each.step.target in callers):
+            subjects[call.step.target].append((call.describe_subject(), callers[call.step.target]))
     return dict(subjects)
+
+
+def _describe_call(relations: Relations, call: _ExternalCall) -> _CallForm:
+    outcomes = relations.externals[call.step.target].outcomes
+    is_failing = any(isinstance(step, Fail) for step in call.flow.steps)
+    awaited = (o for o in outcomes if is_failing and Fail in map(type, call.list_reactions(o)))
+    return _CallForm(
+        frozenset(call.collect_literals()), frozenset(call.step.values), frozenset(awaited)
+    )
 
 
 @derive_relation(level=1)
@@ -221,8 +267,8 @@ def _group_callers(relations: Relations, external: str) -> Mapping[_Subject | st
     """Return the callers by their subject, and those subjects as the item `subjects`."""
     groups = defaultdict[_Subject | str, list[Any]](list)
     for service in sorted(relations.calling_services.get(external, ())):
-        for subject, name in _map_subjects(relations, service).get(external, ()):
-            groups[subject].append(name)
+        for subject, caller in _map_subjects(relations, service).get(external, ()):
+            groups[subject].append(caller)
     return {**groups, "subjects": sorted(groups, key=_rank_subject)}
 
 

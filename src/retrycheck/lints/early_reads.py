@@ -1,13 +1,13 @@
 """Queries, jobs and lagging reads that can run before the write whose row they need."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.continuations import map_effect_times
 from retrycheck.analysis.data_flows import Use, is_marked_as_work
-from retrycheck.analysis.footprints import get_key
+from retrycheck.analysis.footprints import Channel, get_key
 from retrycheck.analysis.reachability import UNLISTED_VALUE
 from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.lints.overtaken_messages import check_early_inputs
@@ -18,6 +18,7 @@ from retrycheck.lints.row_reactions import (
     collect_old_values,
     iter_table_writes,
 )
+from retrycheck.lints.successors import list_callers
 from retrycheck.model.expressions import Constant
 from retrycheck.model.steps import (
     Fail,
@@ -29,8 +30,12 @@ from retrycheck.model.steps import (
     Write,
     get_step_target,
 )
+from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
-from retrycheck.relations.routes import CalledStep, Route
+from retrycheck.relations.routes import CalledStep, Route, RouteFinder
+from retrycheck.relations.shared_senders import has_route_from
+from retrycheck.relations.views import derive_relation
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 
 
@@ -81,7 +86,7 @@ class _EarlyReads:
 
         for read in (c for c in called_steps if c.operation != name):
             for writer, change in self._list_awaited_changes(read, own_operations):
-                for reaction in self._reactions.list_reactions(writer, change):
+                for reaction in self._reactions.list_reactions(writer, change, name):
                     if (
                         reaction.reader == read.operation
                         and reaction.route[:2] == (name, read.entry.index)
@@ -126,11 +131,10 @@ class _EarlyReads:
             tables = profile.footprints[poller].accessed_tables - own.written_tables
             for writer, write in iter_table_writes(profile, tables):
                 if any(
-                    reaction.route.operation == poller
-                    and self._loses_early_job(name, write, reaction)
+                    self._loses_early_job(name, write, reaction)
                     for change in self._reactions.iter_changes(CalledStep(write, writer, write, {}))
                     if change.column is None or change.value not in (None, UNLISTED_VALUE)
-                    for reaction in self._reactions.list_reactions(writer, change)
+                    for reaction in self._reactions.list_reactions(writer, change, poller)
                 ):
                     reason = (
                         f"{poller} can end its job before {writer} has written the row of "
@@ -228,12 +232,16 @@ class _EarlyReads:
             if not (isinstance(read, Read | PrefixRead) and read.lagging):
                 continue
             start = Route(name, called.entry.index, finder.resolve_terms(called, get_key(read)))
-            for route in finder.list_routes(start):
+            service = get_service_name(called.operation)
+            writers = _list_writing_operations(self._relations, service, read.table)[None]
+            for route in _list_writer_routes(finder, start, writers):
                 for write in self._iter_preceding_writes(route, called):
                     reactions = (
                         reaction
                         for change in self._reactions.iter_changes(write)
-                        for reaction in self._reactions.list_reactions(write.operation, change)
+                        for reaction in self._reactions.list_reactions(
+                            write.operation, change, name
+                        )
                         if reaction.reader == called.operation
                         and reaction.route[:2] == (name, called.entry.index)
                     )
@@ -299,3 +307,23 @@ class _EarlyReads:
                 and finder.resolve_terms(called, called.step.key)[: len(route.key)] == route.key
             ):
                 yield called
+
+
+@derive_relation()
+def _list_writing_operations(
+    relations: Relations, service: str, table: str
+) -> Mapping[None, frozenset[str]]:
+    """Return the operations that write `table`, themselves or through a callee."""
+    names = {name for name, _ in relations.profiles[service].table_writers.get(table, ())}
+    for name in (pending := list(names)):
+        callers = set(list_callers(relations, Channel(name, is_topic=False))) - names
+        pending += callers
+        names |= callers
+    return {None: frozenset(names)}
+
+
+def _list_writer_routes(finder: RouteFinder, start: Route, writers: frozenset[str]) -> list[Route]:
+    """Return those of `list_routes` that begin at one of `writers`. Mostly there is none."""
+    if not (writers and has_route_from(finder, start, writers)):
+        return []
+    return [route for route in finder.list_routes(start) if route.operation in writers]

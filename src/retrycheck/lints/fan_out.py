@@ -5,17 +5,25 @@ most of the model in many variants. Summaries of single operations, which all qu
 that in advance. A lint then takes such a message to lead to the work that it is looking for.
 """
 
-from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Hashable, Iterable, Iterator, Mapping
 from graphlib import CycleError, TopologicalSorter
 from typing import Any
 
 from retrycheck.lints.attempts import Attempt, StepInstance, iter_reached_sites, map_literals
 from retrycheck.lints.relays import is_relay
 from retrycheck.lints.repeated_jobs import list_subscribers
-from retrycheck.lints.repeated_work import Target, Work, map_work
-from retrycheck.lints.work_targets import list_working_subscribers
+from retrycheck.lints.repeated_work import (
+    Target,
+    Work,
+    get_keyed_target,
+    get_work_target,
+    is_keyed_target,
+    list_work_sites,
+    map_work,
+)
+from retrycheck.lints.work_targets import collect_common_targets, list_working_subscribers
 from retrycheck.model.expressions import InputField
-from retrycheck.model.steps import Publish
+from retrycheck.model.steps import Call, Publish
 from retrycheck.relations.index import Relations
 from retrycheck.relations.views import derive_relation
 from retrycheck.slices.values import Hazard, HazardKind
@@ -53,10 +61,13 @@ def iter_all_sites(
     is_followed: Callable[[StepInstance], bool] = lambda site: True,
     targets: frozenset[Target] | None = None,
     is_relayed: bool = False,
+    list_sites: Callable[[Attempt], list[StepInstance]] = Attempt.list_sites,
+    subscribers: Mapping[StepInstance, list[str]] = {},
 ) -> Iterator[StepInstance]:
     """As `iter_reached_sites`, but it raises `FanOutError` in place of following a wide message.
 
-    With `targets`, it skips the subscribers that lead to no work on these.
+    With `targets`, it skips the subscribers that lead to no work on these. `subscribers` has the
+    only ones to follow for some publishes.
     """
     delivery_count, topics = 0, list[str]()
 
@@ -66,7 +77,9 @@ def iter_all_sites(
         if not isinstance(step, Publish):
             return attempt.list_receivers(step)
         relations = attempt.relations
-        if targets is None:
+        if subscribers and site in subscribers:
+            names = subscribers[site]
+        elif targets is None:
             names = list_subscribers(relations, step.topic)
         else:
             names = list_working_subscribers(relations, step.topic, targets, is_relayed)
@@ -79,7 +92,43 @@ def iter_all_sites(
                 raise FanOutError(topic)
         return attempt.list_subscribers(step, names)
 
-    return iter_reached_sites(starts, is_followed, list_receivers)
+    return iter_reached_sites(starts, is_followed, list_receivers, list_sites)
+
+
+def can_fan_out(site: StepInstance, is_relayed: bool) -> bool:
+    """Tell whether `site` leads to a wide message. If not, a trace may skip any subscriber."""
+    relations, step = site.attempt.relations, site.step
+    if isinstance(step, Publish):
+        return _is_wide(relations, step.topic, is_relayed)[None]
+    names = (
+        [step.target]
+        if isinstance(step, Call) and step.calls_operation
+        else site.attempt.list_pollers(step)
+    )
+    return any(_sends_wide_message(relations, name, is_relayed)[None] for name in names)
+
+
+def select_common_targets(
+    first: StepInstance, second: StepInstance, failed: Container[str], is_relayed: bool
+) -> frozenset[Target]:
+    """Return the targets on which the two can lead to works that `is_same_work` accepts.
+
+    A trace of a wide message takes the plain ones, as its `FanOutError` stands for any work there.
+    """
+    targets = collect_common_targets(first, second, failed, is_relayed)
+    is_keyed = not (targets and any(can_fan_out(site, is_relayed) for site in (first, second)))
+    return frozenset(target for target in targets if is_keyed_target(target) == is_keyed)
+
+
+def select_reached_targets(
+    targets: frozenset[Target], works: Mapping[Hashable, list[Work]]
+) -> frozenset[Target]:
+    reached = (work for group in works.values() for work in group)
+    return targets.intersection(
+        target
+        for work in reached
+        for target in (get_work_target(work), get_keyed_target(work.site))
+    )
 
 
 def map_relayed_work(
@@ -90,7 +139,7 @@ def map_relayed_work(
     def is_followed(site: StepInstance) -> bool:
         return site.attempt.source is None or is_relay(site)
 
-    return map_work(iter_all_sites(starts, is_followed, targets, is_relayed=True), targets)
+    return map_work(iter_all_sites(starts, is_followed, targets, True, list_work_sites), targets)
 
 
 @derive_relation()
@@ -111,8 +160,12 @@ def _collect_messages(
     def is_followed(site: StepInstance) -> bool:
         return not is_relayed or is_relay(site)
 
-    starts = Attempt(relations, name).list_sites()
-    sites = iter_reached_sites(starts, lambda s: not isinstance(s.step, Publish) and is_followed(s))
+    starts = list_work_sites(Attempt(relations, name))
+    sites = iter_reached_sites(
+        starts,
+        lambda s: not isinstance(s.step, Publish) and is_followed(s),
+        list_sites=list_work_sites,
+    )
     return {
         None: frozenset(
             describe_message(site, site.step.topic)
@@ -149,3 +202,9 @@ def _is_wide(relations: Relations, first: str, is_relayed: bool) -> Mapping[None
     except CycleError:
         count *= _CYCLE_FACTOR
     return {None: count > MAX_DELIVERY_COUNT}
+
+
+@derive_relation(level=3)
+def _sends_wide_message(relations: Relations, name: str, is_relayed: bool) -> Mapping[None, bool]:
+    topics = {topic for topic, _, _ in _collect_messages(relations, name, is_relayed)[None]}
+    return {None: any(_is_wide(relations, topic, is_relayed)[None] for topic in sorted(topics))}

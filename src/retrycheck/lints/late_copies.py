@@ -4,8 +4,9 @@ The premise `retries_within` covers the repeats of one input of one sender. This
 no other sender, and no other input of that one, sends the same identity.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
+from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.key_patterns import KeyPattern, relate_keys
 from retrycheck.lints.attempts import (
     Attempt,
@@ -13,8 +14,8 @@ from retrycheck.lints.attempts import (
 )
 from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.lints.declarations import settle_by_effect
-from retrycheck.lints.fan_out import guard_fan_out, iter_all_sites
-from retrycheck.lints.repeated_work import collect_keys, list_marks, map_work
+from retrycheck.lints.fan_out import WORK_LEVEL, can_fan_out, guard_fan_out, iter_all_sites
+from retrycheck.lints.repeated_work import collect_keys, list_marks, list_work_sites, map_work
 from retrycheck.lints.successors import iter_successors
 from retrycheck.model.expressions import Fresh
 from retrycheck.model.intent import NO_EFFECT
@@ -22,6 +23,7 @@ from retrycheck.model.steps import get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.routes import RouteFinder, Send
+from retrycheck.relations.traced_relations import derive_trace
 from retrycheck.relations.views import register_projection
 from retrycheck.slices.values import Hazard
 
@@ -35,31 +37,53 @@ def _iter_hazards(relations: Relations, finder: RouteFinder, name: str) -> Itera
     operation = finder.get_profile(name).service.operations[name]
     if operation.poll or not _uses_retention(relations, finder, name):
         return
-    identity = operation.input.identity
-    sends = [
-        send
-        for send in finder.list_sends_to(name)
-        if not any(isinstance(send.step.values[field], Fresh) for field in identity)
-    ]
-    if not sends or not (targets := _collect_expiring_targets(relations, name)):
-        return
+    channel, identity = finder.get_input_channel(name), operation.input.identity
     is_open = name in _list_open_requests(finder.get_profile(name)) or (
         operation.topic is not None and operation.topic in relations.open_topics
     )
-    for send in sends:
-        senders = [o.operation for o in sends if _share_identity(finder, send, o, identity)]
-        senders += ["a sender outside the model"] * is_open
-        if senders or _can_send_again(relations, send, identity):
-            for target in sorted(targets):
-                reason = (
-                    f"{' and '.join([send.operation, *senders[:1]])} can send one identity twice, "
-                    "any time apart, which exceeds any `retry_window`. Guard its work on "
-                    f"{target} with a row without `retention`."
-                )
-                hazard = Hazard(name, "shares_job_key", target, reason)
-                has_names = isinstance(relations.effects.get(target, NO_EFFECT).once_per, tuple)
-                yield settle_by_effect(relations, hazard, target) if has_names else hazard
-            return
+    senders = _find_repeating_senders(relations, channel, identity, is_open).get(None)
+    if senders is None:
+        return
+    sites = list_work_sites(Attempt(relations, name))
+    if not (senders or any(can_fan_out(site, is_relayed=False) for site in sites)):
+        return
+    targets = _collect_expiring_targets(sites)
+    for target in sorted(targets) if senders else ():
+        reason = (
+            f"{' and '.join(senders)} can send one identity twice, "
+            "any time apart, which exceeds any `retry_window`. Guard its work on "
+            f"{target} with a row without `retention`."
+        )
+        hazard = Hazard(name, "shares_job_key", target, reason)
+        has_names = isinstance(relations.effects.get(target, NO_EFFECT).once_per, tuple)
+        yield settle_by_effect(relations, hazard, target) if has_names else hazard
+
+
+@derive_trace(level=WORK_LEVEL)
+def _find_repeating_senders(
+    relations: Relations, channel: Channel, identity: tuple[str, ...], is_open: bool
+) -> Mapping[None, tuple[str, ...]]:
+    """Return the first one or two senders that can repeat an identity, or no name.
+
+    The mapping is empty if each send on `channel` generates its identity.
+    """
+    finder = RouteFinder(relations.profiles, relations.sending_services)
+    sends = [
+        (send, _describe_identity(finder, send, identity))
+        for send in finder.list_sends_on(channel)
+        if not any(isinstance(send.step.values[field], Fresh) for field in identity)
+    ]
+    for send, pattern in sends:
+        others = (
+            other.operation
+            for other, other_pattern in sends
+            if relate_keys(pattern, other_pattern) == "overlapping"
+            and _are_unrelated(finder, send, other)
+        )
+        partner = next(others, "a sender outside the model" * is_open)
+        if partner or _can_send_again(relations, send, identity):
+            return {None: (send.operation, partner) if partner else (send.operation,)}
+    return {None: ()} if sends else {}
 
 
 @register_projection
@@ -77,9 +101,9 @@ def _uses_retention(relations: Relations, finder: RouteFinder, name: str) -> boo
     )
 
 
-def _collect_expiring_targets(relations: Relations, name: str) -> set[str]:
-    """Return the targets of the work of `name` that only keys with `retention` deduplicate."""
-    groups = map_work(iter_all_sites(Attempt(relations, name).list_sites())).values()
+def _collect_expiring_targets(sites: list[StepInstance]) -> set[str]:
+    """Return the targets of the work of `sites` that only keys with `retention` deduplicate."""
+    groups = map_work(iter_all_sites(sites, list_sites=list_work_sites)).values()
     return {
         get_step_target(work.site.step)
         for group in groups
@@ -89,23 +113,19 @@ def _collect_expiring_targets(relations: Relations, name: str) -> set[str]:
     }
 
 
-def _share_identity(
-    finder: RouteFinder, send: Send, other: Send, identity: tuple[str, ...]
-) -> bool:
-    """Two senders that write one table are compared as resends, with their windows."""
-
-    def describe_identity(each: Send) -> KeyPattern:
-        profile = finder.get_profile(each.operation)
-        parts = (each.step.values[field] for field in identity)
-        return profile.keys.describe_key(profile.service.operations[each.operation], parts)
-
+def _describe_identity(finder: RouteFinder, send: Send, identity: tuple[str, ...]) -> KeyPattern:
     profile = finder.get_profile(send.operation)
-    footprint = profile.footprints.get(other.operation)
-    if other.operation == send.operation or (
-        footprint and footprint.written_tables & profile.footprints[send.operation].written_tables
-    ):
-        return False
-    return relate_keys(describe_identity(send), describe_identity(other)) == "overlapping"
+    parts = (send.step.values[field] for field in identity)
+    return profile.keys.describe_key(profile.service.operations[send.operation], parts)
+
+
+def _are_unrelated(finder: RouteFinder, send: Send, other: Send) -> bool:
+    """Two senders that write one table are compared as resends, with their windows."""
+    footprints = finder.get_profile(send.operation).footprints
+    footprint = footprints.get(other.operation)
+    return other.operation != send.operation and not (
+        footprint and footprint.written_tables & footprints[send.operation].written_tables
+    )
 
 
 def _can_send_again(relations: Relations, send: Send, identity: tuple[str, ...]) -> bool:

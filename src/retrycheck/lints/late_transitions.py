@@ -15,7 +15,7 @@ reads. Its *transition* records it by a conditional write of a literal, or by a 
 """
 
 import functools
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import Cell
@@ -49,7 +49,9 @@ from retrycheck.model.steps import (
     Write,
     get_step_target,
 )
+from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.traced_relations import derive_trace
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 
@@ -69,6 +71,8 @@ class _LateTransitions:
     def __init__(self, chains: Chains) -> None:
         self._chains, self._relations = chains, chains.relations
         self._list_conflicts = functools.cache(functools.partial(list_status_conflicts, chains))
+        self._map_reply_paths = functools.cache(self._find_reply_paths)
+        self._list_webhook_conflicts = functools.cache(self._find_webhook_conflicts)
 
     def iter_hazards(self, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
         steps = profile.footprints[name].steps
@@ -78,9 +82,9 @@ class _LateTransitions:
                 continue
             first = self._chains.get_first_invocation(name)
             if is_send(work):
-                yield from self._iter_dropped_replies(profile, first, work)
+                yield from self._iter_dropped_replies(first, work)
             elif is_irreversible(self._relations, first, work):
-                yield from self._iter_dropped_webhooks(profile, first, work)
+                yield from self._iter_dropped_webhooks(first, work)
             if isinstance(work, Call):
                 yield from self._iter_own_transitions(first, work)
                 yield from self._iter_callee_transitions(first, work)
@@ -122,18 +126,9 @@ class _LateTransitions:
                         effect = self._find_effect(first, call)
                         yield from self._check_conflict(first, call, effect, conflict)
 
-    def _iter_dropped_replies(
-        self, profile: ServiceProfile, first: Invocation, send: Call | Publish
-    ) -> Iterator[Hazard]:
+    def _iter_dropped_replies(self, first: Invocation, send: Call | Publish) -> Iterator[Hazard]:
         """An operation of the chain is no contender, and one that reacts to it settles it."""
-        chains, peers = self._chains, _list_peer_writers(profile, first.name)
-        if not any(chains.return_paths.collect_operations(first.name, name) for name in peers):
-            return
-        conflicts = self._list_peer_conflicts(profile, first.name)
-        paths = {
-            name: frozenset(chains.return_paths.collect_operations(first.name, name))
-            for name in {write.invocation.name for each in conflicts for write in each[:2]}
-        }
+        chains, paths = self._chains, self._map_reply_paths(first.name)
         followed = frozenset[str]().union(*paths.values())
         invocations = chains.list_invocations(first, [send], followed, False) if followed else []
         members = {
@@ -156,43 +151,61 @@ class _LateTransitions:
             )
             yield from self._check_conflict(first, send, effect, conflict)
 
-    def _iter_dropped_webhooks(
-        self, profile: ServiceProfile, first: Invocation, call: Call | Publish
-    ) -> Iterator[Hazard]:
+    def _find_reply_paths(self, name: str) -> dict[str, frozenset[str]]:
+        """Return the operations on the way from `name` to each party of a conflict of its peers."""
+        profile = self._relations.profiles[get_service_name(name)]
+        collect_path = functools.partial(self._chains.return_paths.collect_operations, name)
+        peers, tables = _list_peer_writers(profile, name), profile.footprints[name].accessed_tables
+        if not any(map(collect_path, peers)):
+            return {}
+        parties = {
+            party
+            for peer in peers
+            for table, contenders in _map_contenders(self._relations, peer)[None].items()
+            if table in tables
+            for party in (peer, *contenders)
+        }
+        return {party: frozenset(collect_path(party)) for party in parties}
+
+    def _iter_dropped_webhooks(self, first: Invocation, call: Call | Publish) -> Iterator[Hazard]:
         """No step links a subscriber to `call`, so only a contender's irreversible work counts."""
         analysis = first.analysis
-        for conflict in self._list_peer_conflicts(profile, first.name):
-            transition, change, status = conflict
-            assert transition.value is not None
-            topic = transition.invocation.analysis.operation.topic
-            if not topic or change.invocation.name == first.name or has_handler(conflict):
-                continue
-            if any(
-                c.transition.cell.table == transition.cell.table
-                for c in self._list_conflicts(first.name)
-            ):
-                continue
-            steps = list_enabled_steps(change, status, transition.value)
-            if not any(
-                step is not change.step
-                and is_irreversible(self._relations, change.invocation, step)
-                for step in steps
-            ):
-                continue
-            for step in analysis.flow.steps[: call.index]:
-                if isinstance(step, Read | Write) and step.table == transition.step.table:
-                    cell = analysis.create_cell(step, transition.cell.column)
-                    own = conflict._replace(transition=transition._replace(cell=cell))
-                    if _awaits_transition(first, call, own):
-                        yield from self._check_conflict(first, call, _Effect(first, call), own)
+        statements = [s for s in analysis.flow.steps[: call.index] if isinstance(s, Read | Write)]
+        for conflict in self._list_webhook_conflicts(first.name) if statements else ():
+            transition = conflict.transition
+            for step in (each for each in statements if each.table == transition.step.table):
+                cell = analysis.create_cell(step, transition.cell.column)
+                own = conflict._replace(transition=transition._replace(cell=cell))
+                if _awaits_transition(first, call, own):
+                    yield from self._check_conflict(first, call, _Effect(first, call), own)
 
-    def _list_peer_conflicts(self, profile: ServiceProfile, name: str) -> list[StatusConflict]:
-        """Return the conflicts of other operations on the tables of the operation `name`."""
-        tables = profile.footprints[name].accessed_tables
-        conflicts = (
-            c for peer in _list_peer_writers(profile, name) for c in self._list_conflicts(peer)
+    def _find_webhook_conflicts(self, name: str) -> list[StatusConflict]:
+        """Return the unhandled conflicts of subscribers on the tables of the operation `name`."""
+        profile = self._relations.profiles[get_service_name(name)]
+        operations, peers = profile.service.operations, _list_peer_writers(profile, name)
+        if not (subscribers := [peer for peer in peers if operations[peer].topic]):
+            return []
+        tables = profile.footprints[name].accessed_tables.difference(
+            _map_contenders(self._relations, name)[None]
         )
-        return [conflict for conflict in conflicts if conflict.transition.step.table in tables]
+        return [
+            conflict
+            for peer in subscribers
+            if not tables.isdisjoint(_map_contenders(self._relations, peer)[None])
+            for conflict in self._list_conflicts(peer)
+            if conflict.transition.step.table in tables
+            and conflict.change.invocation.name != name
+            and not has_handler(conflict)
+            and self._has_irreversible_work(conflict)
+        ]
+
+    def _has_irreversible_work(self, conflict: StatusConflict) -> bool:
+        transition, change, status = conflict
+        assert transition.value is not None
+        return any(
+            step is not change.step and is_irreversible(self._relations, change.invocation, step)
+            for step in list_enabled_steps(change, status, transition.value)
+        )
 
     def _iter_reached_conflicts(self, invocation: Invocation) -> Iterator[StatusConflict]:
         """Yield the conflicts of `invocation`, with the cell in terms of the first input."""
@@ -344,6 +357,15 @@ class _LateTransitions:
                 ):
                     return True
         return False
+
+
+@derive_trace(level=0)
+def _map_contenders(relations: Relations, name: str) -> Mapping[None, dict[str, set[str]]]:
+    """Return by table the contenders in the conflicts of the operation `name`."""
+    contenders: dict[str, set[str]] = {}
+    for transition, change, _ in list_status_conflicts(Chains(relations), name):
+        contenders.setdefault(transition.step.table, set()).add(change.invocation.name)
+    return {None: contenders}
 
 
 def _list_peer_writers(profile: ServiceProfile, name: str) -> list[str]:

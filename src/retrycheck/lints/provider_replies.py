@@ -5,21 +5,26 @@ call has sent the key of its row. The publishers of its topic do not matter: one
 forward the webhook, and does not show that the topic has no other.
 """
 
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Mapping
 from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import Cell, can_overlap, get_assignments
 from retrycheck.analysis.data_flows import is_marked_as_work
 from retrycheck.analysis.footprints import is_send
 from retrycheck.analysis.preconditions import OTHER_VALUE
+from retrycheck.analysis.republished_fields import list_relay_targets
 from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.lints.chains import Chains, Invocation, InvocationWrite
 from retrycheck.lints.effects import is_irreversible
 from retrycheck.lints.handoffs import list_writers
+from retrycheck.lints.questions.sites import is_applied_call
 from retrycheck.lints.status_conflicts import admits_status
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import Call, Publish, Step, get_expressions, get_step_target
+from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.views import derive_relation
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 
 
@@ -88,7 +93,13 @@ def iter_external_calls(
     candidates = [(first, step)]
     if is_send(step):
         callees = list_transitive_callees(chains.relations, first.name)
-        invocations = chains.list_invocations(first, [step], frozenset(callees), True)
+        topic = first.analysis.operation.topic
+
+        def select_subscribers(name: str) -> list[str]:
+            names = _list_calling_subscribers(chains.relations, name)[None]
+            return sorted({*names, first.name}) if name == topic else names
+
+        invocations = chains.list_invocations(first, [step], frozenset(callees), select_subscribers)
         candidates = [
             (s, e) for s in invocations for e in s.analysis.flow.steps if isinstance(e, Call)
         ]
@@ -109,6 +120,20 @@ def iter_external_calls(
             )
         ):
             yield invocation, call
+
+
+@derive_relation()
+def _can_call_external(relations: Relations, name: str) -> Mapping[None, bool]:
+    """Tell whether `name` has an irreversible call, or forwards its message."""
+    flow = relations.profiles[get_service_name(name)].get_data_flow(name)
+    has_call = any(is_applied_call(relations, step) for step in flow.steps)
+    return {None: has_call or bool(list_relay_targets(flow))}
+
+
+@derive_relation(level=1)
+def _list_calling_subscribers(relations: Relations, topic: str) -> Mapping[None, list[str]]:
+    names = sorted(relations.subscribers.get(topic, ()))
+    return {None: [name for name in names if _can_call_external(relations, name)[None]]}
 
 
 def _is_entity_state(chains: Chains, cell: Cell) -> bool:

@@ -26,10 +26,10 @@ from retrycheck.analysis.cell_accesses import (
     order_write,
 )
 from retrycheck.analysis.data_flows import EXISTENCE, DataFlow, is_marked_as_work
-from retrycheck.analysis.footprints import Channel, Footprint
+from retrycheck.analysis.footprints import Footprint
 from retrycheck.analysis.locks import describe_lock
-from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.lints.chains import Chains
+from retrycheck.lints.contenders import list_contenders
 from retrycheck.lints.exclusions import CriticalSection, check_section
 from retrycheck.lints.handoffs import list_writers
 from retrycheck.lints.projections import (
@@ -163,29 +163,17 @@ class _ContenderChecker:
 
     def check_writes(self, writes: Iterable[_DependentWrite]) -> Iterator[Hazard]:
         for dependent in writes:
-            for contender in self._list_contenders(dependent.cell):
+            for contender in self._list_contenders(dependent.cell, dependent.write.cell):
                 yield from self._check_contender(dependent, contender)
 
     def can_fail(self, operation: str) -> bool:
         steps = self._relations.profiles[get_service_name(operation)].footprints[operation].steps
         return any(isinstance(step, Fail) for step in steps)
 
-    def _list_contenders(self, cell: Cell) -> list[str]:
-        """Return the operations without callers that can lead to a write of the table of `cell`."""
-        service, _, table = cell.table.partition(".")
-        writers = self._relations.profiles[service].table_writers.get(table, ())
-        queue, roots = sorted({name for name, _ in writers}), []
-        for name in queue:
-            channel = Channel(name, is_topic=False)
-            callers = [
-                caller
-                for other in sorted(self._relations.sending_services.get(channel, ()))
-                for caller in self._relations.profiles[other].senders[channel]
-            ]
-            queue += [caller for caller in callers if caller not in queue]
-            if set(callers) <= set(list_transitive_callees(self._relations, name)):
-                roots.append(name)
-        return roots
+    def _list_contenders(self, cell: Cell, *others: Cell) -> list[str]:
+        """Return those that stand for all contenders of `cell`, as to the tables of the cells."""
+        tables = frozenset(each.table for each in (cell, *others))
+        return list_contenders(self._relations, cell.table, tables, self.analysis.operation.name)
 
     def _check_contender(self, dependent: _DependentWrite, contender: str) -> Iterator[Hazard]:
         analysis = self.analysis
@@ -274,7 +262,7 @@ class _ContenderChecker:
                 "If the answer never changes, mark the call `bookkeeping`."
             )
         else:
-            others = (name for name in self._list_contenders(cell) if name != operation.name)
+            others = (n for n in self._list_contenders(cell, write.cell) if n != operation.name)
             contenders = (name for name in others if list_writes(name, cell))
             changer = next((name for name in contenders if not list_writes(name, write.cell)), None)
             if isinstance(work, Publish) and list_writes(operation.name, cell):
@@ -284,7 +272,7 @@ class _ContenderChecker:
                 "the written row first."
             )
         is_sent = isinstance(work, Publish)
-        copiers = [operation.name, *(() if is_sent else self._list_contenders(write.cell))]
+        copiers = [operation.name, *(() if is_sent else self._list_contenders(write.cell, cell))]
         for copier in dict.fromkeys(copiers if changer else ()):
             has_second_input = can_share_row(operation.input.identity, write.cell, write.cell)
             copies = [write] * has_second_input if is_sent else list_writes(copier, write.cell)
@@ -410,17 +398,22 @@ def _can_store_copy(footprint: Footprint) -> bool:
 def _iter_copies(analysis: AccessAnalysis) -> Iterator[_DependentWrite]:
     """Yield each write that stores, untested, what an earlier write has stored in another table."""
     work = [step for step in analysis.flow.steps if is_marked_as_work(step)]
+
+    @functools.cache
+    def list_stored_fields(index: int, first_index: int) -> list[CellWrite]:
+        writes = analysis.iter_writes(analysis.flow.steps[index], first_index)
+        stored = (w for w in writes if isinstance(w.value, InputField) and None not in w.cell.key)
+        return sorted(stored, key=order_write)
+
     for source, target in itertools.combinations(work, 2):
         if isinstance(source, Write | Call) and _can_copy(analysis.flow, source, target):
             assert isinstance(target, Write | Call)
-            originals = sorted(analysis.iter_writes(source), key=order_write)
-            copies = sorted(analysis.iter_writes(target, target.index), key=order_write)
+            originals = list_stored_fields(source.index, 0)
+            copies = list_stored_fields(target.index, target.index) if originals else []
             for original, copy in itertools.product(originals, copies):
                 if (
-                    isinstance(copy.value, InputField)
-                    and copy.value == original.value
+                    copy.value == original.value
                     and copy.cell != original.cell
-                    and None not in copy.cell.key
                     and set(copy.cell.key) == set(original.cell.key)
                     and not any(
                         cell.column and cell.table == copy.cell.table for cell in copy.tested

@@ -2,7 +2,7 @@
 
 import functools
 import itertools
-from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
+from collections.abc import Iterator
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.continuations import collect_polled_columns, map_effect_times
@@ -68,18 +68,6 @@ def iter_repeated_jobs(
 
 def list_subscribers(relations: Relations, topic: str) -> list[str]:
     return list(relations.subscribers.get(topic, ()))
-
-
-def group_subscribers(
-    relations: Relations,
-    topic: str,
-    list_labels: Callable[[Relations, str], Mapping[None, Iterable[Hashable]]],
-) -> dict[Hashable, list[str]]:
-    groups: dict[Hashable, list[str]] = {}
-    for name in list_subscribers(relations, topic):
-        for label in list_labels(relations, name)[None]:
-            groups.setdefault(label, []).append(name)
-    return groups
 
 
 def iter_feeding_writes(

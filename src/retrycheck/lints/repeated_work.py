@@ -1,7 +1,17 @@
 """Whether two traced steps do the same work, and which keys make the second a duplicate."""
 
 from collections import defaultdict
-from collections.abc import Callable, Container, Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import (
+    Callable,
+    Container,
+    Generator,
+    Hashable,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+    Set,
+)
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -34,8 +44,10 @@ from retrycheck.model.expressions import (
     RowColumn,
 )
 from retrycheck.model.intent import NO_EFFECT, Count
-from retrycheck.model.steps import Call, Insert, Lookup, Read, Step, Write, get_step_target
+from retrycheck.model.steps import Call, Insert, Lookup, Publish, Read, Step, Write, get_step_target
 from retrycheck.relations.collisions import is_key_stored
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.views import register_projection
 from retrycheck.schema.values import Scalar
 from retrycheck.slices.values import Hazard
 
@@ -84,8 +96,63 @@ def get_work_target(work: Work) -> Target:
     return _get_target(*work.site)
 
 
+def get_label_target(label: Hashable) -> Target:
+    """`label` is a key of `map_work`."""
+    assert isinstance(label, tuple)
+    return label[0], label[1]
+
+
 def _get_target(attempt: Attempt, step: Step) -> Target:
     return "" if isinstance(step, Call) else attempt.profile.service.name, get_step_target(step)
+
+
+def get_keyed_target(site: StepInstance) -> Target:
+    """Return a target that two works share if `is_same_work`: that with the literals of the key."""
+    service, name = _get_target(*site)
+    return f"{service}/{_format_key_literals(site.attempt.flow, site.step)}", name
+
+
+@memoize_by_step
+def _format_key_literals(_: DataFlow, step: Step) -> str:
+    return repr(sorted(collect_key_literals(step)))
+
+
+def is_keyed_target(target: Target) -> bool:
+    return "/" in target[0]
+
+
+def list_work_sites(attempt: Attempt) -> list[StepInstance]:
+    """Return those of `list_sites` that can be work or give another operation an input."""
+    sites, polled = [], get_polled_tables(attempt.profile)
+    for step, can_be_work in (
+        _list_effects(attempt.flow, attempt.flow.steps[0]) if attempt.flow.steps else ()
+    ):
+        if attempt.can_reach(step) and (
+            can_be_work
+            or (table := get_step_target(step)) in polled
+            or (isinstance(step, Insert) and not attempt.profile.service.tables[table].unique)
+        ):
+            sites.append(StepInstance(attempt, step))
+    return sites
+
+
+@register_projection
+def get_polled_tables(profile: ServiceProfile) -> frozenset[str]:
+    return frozenset(each.poll.table for each in profile.pollers.values() if each.poll)
+
+
+@memoize_by_step
+def _list_effects(flow: DataFlow, _: Step) -> list[tuple[Step, bool]]:
+    """Return each call, publish and write, and whether it counts whatever its table is like."""
+    return [
+        (step, not isinstance(step, Write) or _can_add(flow, step))
+        for step in flow.steps
+        if isinstance(step, Call | Publish | Write)
+    ]
+
+
+def _can_add(flow: DataFlow, write: Write) -> bool:
+    return bool(_list_increments(flow, write)) or Fresh in map(type, flow.iter_nodes(write.key))
 
 
 def map_work(
@@ -97,7 +164,9 @@ def map_work(
         attempt, step = site
         if not isinstance(step, _Work) or step.bookkeeping or step.compensates:
             continue
-        if targets is not None and _get_target(attempt, step) not in targets:
+        if targets is not None and not (
+            _get_target(attempt, step) in targets or get_keyed_target(site) in targets
+        ):
             continue
         if isinstance(step, Write):
             found, target = list(_iter_additions(site, step)), attempt.profile.service.name
@@ -165,7 +234,12 @@ def _collect_shared_keys(original: StepInstance, repeat: StepInstance) -> set[St
     )
     senders = {first[0], second[0], *(attempt for attempt in first if attempt in second)}
     own, other = (collect_keys(instance, senders) for instance in (original, repeat))
-    return {key for key in own & other if key.holder[0] != "operation"} or own & other
+    return select_shared_keys(own & other)
+
+
+def select_shared_keys(keys: Set[StoredKey]) -> set[StoredKey]:
+    """The identity of a receiver counts only if no row or provider holds one of `keys`."""
+    return {key for key in keys if key.holder[0] != "operation"} or set(keys)
 
 
 def collect_keys(work: StepInstance, senders: Container[Attempt] = ()) -> set[StoredKey]:
@@ -323,7 +397,7 @@ def is_same_work(original: Work, repeat: Work) -> bool:
         own.keys() == other.keys()
         and all(_is_same_value(own[name], other[name]) for name in own)
         and (bool(own) or steps[0] is steps[1])
-        and _collect_key_literals(steps[0]) == _collect_key_literals(steps[1])
+        and collect_key_literals(steps[0]) == collect_key_literals(steps[1])
         and not any(map(_is_counter, (original, repeat)))
         and not have_different_sends(original.site, repeat.site)
     )
@@ -360,7 +434,7 @@ def _can_differ(repeat: Repeat, is_ambiguous: bool = False) -> bool:
         and first.target == second.target
         and (
             is_ambiguous
-            or _collect_key_literals(first) != _collect_key_literals(second)
+            or collect_key_literals(first) != collect_key_literals(second)
             or bool(_collect_renumbered_names(repeat.first, repeat.second))
         )
     )
@@ -391,6 +465,15 @@ def record_failures(hazards: Iterable[Hazard], failed: set[str]) -> Iterator[Haz
         yield hazard
 
 
+def iter_until_failure(hazards: Iterable[Hazard]) -> Generator[Hazard, None, bool]:
+    """`hazards` have one target, whose first failure is the only one to count. Report it."""
+    for hazard in hazards:
+        yield hazard
+        if hazard.reason:
+            return True
+    return False
+
+
 def _is_same_value(first: TracedValue, second: TracedValue) -> bool:
     """A cell that no traced step has written can hold a field of the first input."""
     return first == second or {type(first), type(second)} == {InputField, StoredValue}
@@ -408,7 +491,7 @@ def _have_different_payloads(first: StepInstance, second: StepInstance) -> bool:
     return collect_payload(first) - ignored != collect_payload(second) - ignored
 
 
-def _collect_key_literals(step: Step) -> set[str]:
+def collect_key_literals(step: Step) -> set[str]:
     parts = (each for each in getattr(step, "key", ()) if isinstance(each, Constant))
     return {p.value for p in parts if isinstance(p.value, str)}
 

@@ -15,8 +15,9 @@ without `retention`.
 """
 
 import functools
-from collections.abc import Hashable, Iterator
+from collections.abc import Hashable, Iterator, Mapping, Set
 from itertools import chain
+from typing import Any, NamedTuple
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import DataFlow
@@ -34,17 +35,35 @@ from retrycheck.analysis.reachability import (
     collect_reached_steps,
     collect_statuses,
 )
-from retrycheck.lints.attempts import Attempt, Row, StepInstance, iter_reached_sites, list_tests
-from retrycheck.lints.fan_out import guard_fan_out, iter_all_sites
+from retrycheck.lints.attempts import (
+    Attempt,
+    Row,
+    StepInstance,
+    iter_called_sites,
+    iter_reached_sites,
+    list_tests,
+)
+from retrycheck.lints.deduplicating_subscribers import list_repeating_subscribers
+from retrycheck.lints.fan_out import (
+    WORK_LEVEL,
+    can_fan_out,
+    guard_fan_out,
+    iter_all_sites,
+    select_common_targets,
+    select_reached_targets,
+)
 from retrycheck.lints.payments import iter_provider_switches
 from retrycheck.lints.relays import get_outcomes
+from retrycheck.lints.repeated_jobs import list_subscribers
 from retrycheck.lints.repeated_work import (
     Repeat,
     Target,
     Work,
     can_be_same_work,
+    collect_keys,
     collect_payload,
-    get_work_target,
+    get_keyed_target,
+    get_label_target,
     have_different_literals,
     have_different_sends,
     is_generated,
@@ -52,6 +71,7 @@ from retrycheck.lints.repeated_work import (
     is_same_work,
     iter_repeats,
     list_marks,
+    list_work_sites,
     map_work,
     record_failures,
     settle_repeat,
@@ -65,7 +85,6 @@ from retrycheck.lints.successors import (
     list_callers,
 )
 from retrycheck.lints.version_guards import is_column, is_increment, list_guards
-from retrycheck.lints.work_targets import collect_common_targets
 from retrycheck.model.expressions import Binary, BindingMember, Constant
 from retrycheck.model.steps import (
     Call,
@@ -81,11 +100,22 @@ from retrycheck.model.steps import (
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.relays import list_source_channels
+from retrycheck.relations.traced_relations import derive_trace
+from retrycheck.relations.views import derive_relation
 from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.schema.requirements import get_service_name
-from retrycheck.slices.values import Hazard, HazardKind
+from retrycheck.slices.values import Hazard, HazardKind, merge_hazards
 
 _Works = dict[Hashable, list[Work]]
+
+
+class _RowSearch(NamedTuple):
+    """The operations `names` can follow a write of `name`, and `timed_names` test `expired()`."""
+
+    name: str
+    step_index: int
+    names: tuple[str, ...]
+    timed_names: frozenset[str]
 
 
 def iter_resends(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
@@ -101,7 +131,8 @@ class _Resends:
         self._get_timed_tables = functools.cache(functools.partial(collect_timed_tables, profile))
         self._list_row_sends = functools.cache(functools.partial(_list_row_sends, profile))
         self._map_work = functools.cache(_map_sent_work)
-        self._failed = set[str]()
+        self._map_local_work = functools.cache(_map_local_work)
+        self.failed = set[str]()
 
     def iter_hazards(self, name: str) -> Iterator[Hazard]:
         for step in self._profile.footprints[name].steps:
@@ -152,15 +183,27 @@ class _Resends:
         for callee in sorted(each for each in timed if footprints[each].is_request):
             timed.update(callers := list_callers(relations, Channel(callee, is_topic=False)))
             names += callers
-        for write, firsts in self._iter_first_sends(name, step, bool(timed - {name})):
-            for successor in iter_successors(write, names, timed) if firsts else ():
-                if successor.is_timed or (
-                    write.attempt.source is None and self._can_resend(successor)
-                ):
-                    repeats = self._iter_successor_repeats(write, firsts, successor, timed)
-                    yield from guard_fan_out(
-                        record_failures(repeats, self._failed), name, "shares_job_key"
-                    )
+        search = _RowSearch(name, step.index, tuple(names), frozenset(timed))
+        yield from self.iter_write_resends(search, Attempt(relations, name))
+        channel = footprints[name].input_channel
+        for sent in list_source_channels(relations, channel) if timed - {name} else ():
+            for sender in list_callers(relations, sent):
+                failed = frozenset(self.failed)
+                found = _check_sender(relations, search, sent, sender, failed)
+                self.failed.update(found["failed"])
+                yield from found["hazards"]
+
+    def iter_write_resends(self, search: _RowSearch, attempt: Attempt) -> Iterator[Hazard]:
+        """Compare the first sends on the path to `attempt` with those that its write enables."""
+        write = StepInstance(attempt, attempt.flow.steps[search.step_index])
+        start, timed = write.list_path()[0], search.timed_names
+        sends = _list_sends(start.attempt, get_step_target(write.step))
+        firsts = [send for send in sends if send.attempt.flow.can_both_run(start.step, send.step)]
+        for successor in iter_successors(write, search.names, timed) if firsts else ():
+            if successor.is_timed or (attempt.source is None and self._can_resend(successor)):
+                repeats = self._iter_successor_repeats(write, firsts, successor, timed)
+                hazards = record_failures(repeats, self.failed)
+                yield from guard_fan_out(hazards, search.name, "shares_job_key")
 
     def _list_resenders(self, name: str, write: Write, names: list[str]) -> list[str]:
         """Return those of `names` that can take part in a resend for `name` without a timer."""
@@ -200,28 +243,6 @@ class _Resends:
                     found.append(caller)
         return found
 
-    def _iter_first_sends(
-        self, name: str, step: Write, has_timer: bool
-    ) -> Iterator[tuple[StepInstance, list[StepInstance]]]:
-        """Yield the write `step` with the sends of its input, and of each sender of that input."""
-        attempts = [Attempt(self._relations, name)]
-        channel = get_input_channel(attempts[0].operation)
-        channels = list_source_channels(self._relations, channel) if has_timer else []
-        for sent, sender in ((c, s) for c in channels for s in list_callers(self._relations, c)):
-            source = Attempt(self._relations, sender)
-            starts = (
-                StepInstance(source, send) for send in source.profile.footprints[sender].sends[sent]
-            )
-            for site in iter_reached_sites(starts, lambda site: _is_sent_on(site, channels[1:])):
-                if _is_sent_on(site, [channel]):
-                    attempts += (
-                        a for a in site.attempt.list_receivers(site.step) if a.name == name
-                    )
-        for write in (StepInstance(attempt, step) for attempt in attempts):
-            start = write.list_path()[0]
-            sends = _list_sends(start.attempt, step.table)
-            yield write, [s for s in sends if s.attempt.flow.can_both_run(start.step, s.step)]
-
     def _can_resend(self, successor: Successor) -> bool:
         """Without `expired()`, a resend follows at once or by a poller."""
         first, last = successor.attempts[0].operation, successor.attempts[-1].operation
@@ -244,7 +265,7 @@ class _Resends:
         return [writer.topic for writer in writers if writer.topic]
 
     def _iter_successor_repeats(
-        self, write: StepInstance, firsts: list[StepInstance], successor: Successor, timed: set[str]
+        self, write: StepInstance, firsts: list[StepInstance], successor: Successor, timed: Set[str]
     ) -> Iterator[Hazard]:
         row, attempts, sender = write.get_row(), successor.attempts, successor.attempts[-1]
         for second in (send for send in _list_sends(sender, row.table) if _needs_row(send, row)):
@@ -254,14 +275,13 @@ class _Resends:
                 if not (successor.is_timed or _can_repeat(first, second)):
                     continue
                 if successor.is_timed:
-                    repeats = self._map_work(second)
-                    originals = self._map_work(first) if repeats else {}
+                    originals, repeats = self._map_timed_work(write, first, second)
                 else:
                     originals, repeats = self._map_common_work(first, second, row)
                 is_same = can_be_same_work if successor.is_timed else is_same_work
                 switches = iter_provider_switches(originals, repeats) if successor.is_timed else ()
                 for repeat in chain(
-                    iter_repeats(originals, repeats, is_same, self._failed), switches
+                    iter_repeats(originals, repeats, is_same, self.failed), switches
                 ):
                     if (
                         all(key.retention for key in repeat.shared_keys)
@@ -285,10 +305,47 @@ class _Resends:
         So the first step of a saga does not repeat the work that it leads to in the last.
         """
         end = row if _is_marked_by(second, row) else None
-        targets = collect_common_targets(first, second, self._failed, is_relayed=False)
+        if (subscribers := self._select_resent_subscribers(first, second)) is not None:
+            repeats = self._map_work(second, None, None, subscribers)
+            keyed = frozenset(get_keyed_target(w.site) for group in repeats.values() for w in group)
+            return self._map_work(first, keyed, end) if keyed else {}, repeats
+        targets = select_common_targets(first, second, self.failed, is_relayed=False)
         originals = self._map_work(first, targets, end) if targets else {}
-        targets = frozenset(get_work_target(group[0]) for group in originals.values())
+        targets = select_reached_targets(targets, originals)
         return originals, self._map_work(second, targets) if targets else {}
+
+    def _map_timed_work(
+        self, write: StepInstance, first: StepInstance, second: StepInstance
+    ) -> tuple[_Works, _Works]:
+        """Return the work of `first` and of `second`, without parts that can give no new hazard."""
+        subscribers = self._select_resent_subscribers(first, second)
+        if not (repeats := self._map_work(second, None, None, subscribers)):
+            return {}, {}
+        if not can_fan_out(first, is_relayed=False):
+            # If the writer gets its input from `first`, its work is among the originals.
+            own_work = self._map_local_work(write.attempt) if first == write.list_path()[0] else {}
+            works = (work for group in repeats.values() for work in group)
+            if all(get_step_target(work.site.step) in self.failed for work in works) or (
+                _is_deduplicated(own_work, repeats, self.failed)
+            ):
+                return {}, {}
+            targets = frozenset(map(get_label_target, repeats))
+            originals = self._map_work(first, targets)
+            # Only a provider that the first send does not reach can replace one that it does.
+            missing = targets.difference(map(get_label_target, originals))
+            if all(service for service, _ in missing):
+                return originals, repeats
+        return self._map_work(first), self._map_work(second)
+
+    def _select_resent_subscribers(
+        self, first: StepInstance, second: StepInstance
+    ) -> tuple[str, ...] | None:
+        """Return the subscribers for which `second` can be no duplicate, if both use one topic."""
+        if not (isinstance(first.step, Publish) and isinstance(second.step, Publish)):
+            return None
+        if first.step.topic != second.step.topic or can_fan_out(first, is_relayed=False):
+            return None
+        return list_repeating_subscribers(first, second)
 
     def _follows_itself(self, write: StepInstance, successor: Successor) -> bool:
         """Tell whether only `write` starts a poller's next input, which then awaits no reply."""
@@ -313,15 +370,81 @@ class _Resends:
         return self._follows_itself(write, successor) and not any(counts)
 
 
+@derive_trace(level=WORK_LEVEL)
+def _check_sender(
+    relations: Relations, search: _RowSearch, sent: Channel, sender: str, failed: frozenset[str]
+) -> Mapping[str, Any]:
+    """Return the `hazards` for the inputs that `sender` begins on `sent`, and the `failed` targets.
+
+    An edit of one sender of a topic thus repeats no trace of another.
+    """
+    resends = _Resends(relations, relations.profiles[get_service_name(search.name)])
+    resends.failed.update(failed)
+    attempts = list(_iter_sent_attempts(Attempt(relations, sender), sent, search.name))
+    hazards = [hazard for each in attempts for hazard in resends.iter_write_resends(search, each)]
+    return {"hazards": merge_hazards(hazards), "failed": resends.failed - failed}
+
+
+def _iter_sent_attempts(source: Attempt, sent: Channel, name: str) -> Iterator[Attempt]:
+    """Yield the attempts of `name` that `source` begins on `sent`, also through relays."""
+    relations = source.relations
+    channel = relations.profiles[get_service_name(name)].footprints[name].input_channel
+    relayed = list_source_channels(relations, channel)[1:]
+
+    def list_senders(site: StepInstance) -> list[Attempt]:
+        names = _list_relaying_subscribers(relations, get_step_target(site.step), channel)[None]
+        return site.attempt.list_named_receivers(site.step, names)
+
+    starts = (StepInstance(source, s) for s in source.profile.footprints[source.name].sends[sent])
+    for site in iter_reached_sites(starts, lambda site: _is_sent_on(site, relayed), list_senders):
+        if _is_sent_on(site, [channel]):
+            yield from site.attempt.list_named_receivers(site.step, [name])
+
+
+@derive_relation()
+def _list_relaying_subscribers(
+    relations: Relations, topic: str, channel: Channel
+) -> Mapping[None, list[str]]:
+    """Return the subscribers of `topic` that send on `channel`, or on a topic relayed to that."""
+    channels = list_source_channels(relations, channel)
+    senders = {name for each in channels for name in list_callers(relations, each)}
+    return {None: [name for name in list_subscribers(relations, topic) if name in senders]}
+
+
 def _map_sent_work(
-    send: StepInstance, targets: frozenset[Target] | None = None, end: Row | None = None
+    send: StepInstance,
+    targets: frozenset[Target] | None = None,
+    end: Row | None = None,
+    subscribers: tuple[str, ...] | None = None,
 ) -> _Works:
     """Return the work that `send` leads to, but not through a send that the row `end` marks."""
 
     def is_followed(site: StepInstance) -> bool:
         return end is None or site == send or not _is_marked_by(site, end)
 
-    return map_work(iter_all_sites([send], is_followed, targets), targets)
+    selected = {} if subscribers is None else {send: list(subscribers)}
+    sites = iter_all_sites([send], is_followed, targets, False, list_work_sites, selected)
+    return map_work(sites, targets)
+
+
+def _map_local_work(attempt: Attempt) -> _Works:
+    return map_work(iter_called_sites(attempt)) if attempt.source else {}
+
+
+def _is_deduplicated(originals: _Works, repeats: _Works, failed: Set[str]) -> bool:
+    """Tell whether each of `repeats` shares a key with an original, and has none that expires.
+
+    Further originals then count only if they share one of its keys too, which is as permanent.
+    """
+    return bool(originals) and all(
+        not any(key.retention for key in collect_keys(work.site))
+        and any(
+            pair.shared_keys for pair in iter_repeats(originals, {label: [work]}, can_be_same_work)
+        )
+        for label, group in repeats.items()
+        for work in group
+        if get_step_target(work.site.step) not in failed
+    )
 
 
 def _is_marked_by(site: StepInstance, row: Row) -> bool:
@@ -418,7 +541,7 @@ def _can_repeat(first: StepInstance, second: StepInstance) -> bool:
 
 
 def _follows_reply(
-    write: StepInstance, successor: Successor, timed: set[str], original: Work
+    write: StepInstance, successor: Successor, timed: Set[str], original: Work
 ) -> bool:
     """Tell whether `write` or `successor` needs the outcome of `original` to be known."""
     replies, guesses, can_time_out = [], [], False

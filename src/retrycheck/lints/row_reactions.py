@@ -1,6 +1,7 @@
 """What a reader of a row does differently if it runs before a change of that row."""
 
-from collections.abc import Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import get_assignments
@@ -28,6 +29,8 @@ from retrycheck.model.steps import Call, Delete, Fail, Insert, PrefixRead, Read,
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.routes import CalledStep, Route, RouteFinder
+from retrycheck.relations.traced_relations import derive_trace
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
 
 RowAccess = Read | PrefixRead | Update | Delete
@@ -67,7 +70,6 @@ class RowReactions:
     def __init__(self, relations: Relations) -> None:
         self.relations = relations
         self.finder = RouteFinder(relations.profiles, relations.sending_services)
-        self._reactions: dict[tuple[str, RowChange], list[Reaction]] = {}
 
     def iter_changes(self, called: CalledStep) -> Iterator[RowChange]:
         write, profile = called.step, self.finder.get_profile(called.operation)
@@ -84,29 +86,31 @@ class RowReactions:
             old_values = collect_old_values(profile, write, column) - {value}
             yield RowChange(write.table, column, value, frozenset(old_values or [UNLISTED_VALUE]))
 
-    def list_reactions(self, writer: str, change: RowChange) -> list[Reaction]:
-        """Return those of each operation that accesses the table of `change`, and its callers."""
-        profile = self.finder.get_profile(writer)
-        if (name := (profile.service.name, change)) not in self._reactions:
-            reactions = [
-                reaction
-                for reader, footprint in profile.footprints.items()
-                if change.table in footprint.accessed_tables
-                for step in footprint.steps
-                if isinstance(step, RowAccess) and step.table == change.table
-                if (reaction := self._react_to_change(reader, step, change))
-            ]
-            visited = set(reactions)
-            for reaction in reactions:
-                for caller_reaction in self._iter_caller_reactions(reaction):
-                    marker = caller_reaction._replace(
-                        route=caller_reaction.route._replace(length=0)
-                    )
-                    if marker not in visited:
-                        visited.add(marker)
-                        reactions.append(caller_reaction)
-            self._reactions[name] = reactions
-        return self._reactions[name]
+    def list_reactions(self, writer: str, change: RowChange, operation: str) -> list[Reaction]:
+        """Return those of `operation`, which can reach the table of `change` through a callee."""
+        return _group_reactions(self.relations, get_service_name(writer), change).get(operation, [])
+
+    def list_losses(self, writer: str, change: RowChange) -> list[Reaction]:
+        """Return the reactions of all operations for which `loses_work` holds."""
+        return _group_reactions(self.relations, get_service_name(writer), change)[None]
+
+    def _find_reactions(self, profile: ServiceProfile, change: RowChange) -> list[Reaction]:
+        reactions = [
+            reaction
+            for reader, footprint in profile.footprints.items()
+            if change.table in footprint.accessed_tables
+            for step in footprint.steps
+            if isinstance(step, RowAccess) and step.table == change.table
+            if (reaction := self._react_to_change(reader, step, change))
+        ]
+        visited = set(reactions)
+        for reaction in reactions:
+            for caller_reaction in self._iter_caller_reactions(reaction):
+                marker = caller_reaction._replace(route=caller_reaction.route._replace(length=0))
+                if marker not in visited:
+                    visited.add(marker)
+                    reactions.append(caller_reaction)
+        return reactions
 
     def _react_to_change(self, reader: str, step: RowAccess, change: RowChange) -> Reaction | None:
         profile = self.finder.get_profile(reader)
@@ -167,6 +171,18 @@ class RowReactions:
                 )
             )
         )
+
+
+@derive_trace(level=1)
+def _group_reactions(
+    relations: Relations, service: str, change: RowChange
+) -> Mapping[str | None, list[Reaction]]:
+    """Return the reactions by operation, and as the item `None` those that lose work."""
+    context, groups = RowReactions(relations), defaultdict[str | None, list[Reaction]](list)
+    reactions = context._find_reactions(relations.profiles[service], change)
+    for reaction in reactions:
+        groups[reaction.route.operation].append(reaction)
+    return {**groups, None: list(filter(context.loses_work, reactions))}
 
 
 def iter_table_writes(

@@ -1,29 +1,43 @@
 """Two subscribers that each move the amount of one message."""
 
 import functools
+import operator
 from collections.abc import Hashable, Iterator, Mapping
 from itertools import islice, product
+from typing import Any
 
 from retrycheck.analysis.data_flows import is_marked_as_work
 from retrycheck.analysis.reachability import UNLISTED_VALUE, collect_reached_steps
 from retrycheck.lints.attempts import Attempt, StepInstance, list_tests
 from retrycheck.lints.fan_out import WORK_LEVEL, FanOutError, guard_fan_out, map_relayed_work
 from retrycheck.lints.payments import is_payment, is_same_payment
-from retrycheck.lints.repeated_jobs import group_subscribers, list_subscribers
+from retrycheck.lints.repeated_jobs import list_subscribers
 from retrycheck.lints.repeated_work import (
-    Target,
+    Repeat,
     Work,
-    get_work_target,
+    get_label_target,
     is_same_work,
-    iter_repeats,
+    iter_until_failure,
+    list_work_sites,
     map_work,
     settle_repeat,
 )
+from retrycheck.lints.work_records import (
+    RecordedWork,
+    Signature,
+    SubscriberGroups,
+    WorkRecord,
+    group_subscribers,
+    map_signatures,
+    record_work,
+    select_subscribers,
+)
 from retrycheck.lints.work_targets import collect_targets
 from retrycheck.model.expressions import Binary, Constant, Expression, InputField
-from retrycheck.model.steps import Call, Publish
+from retrycheck.model.steps import Call, Publish, get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.traced_relations import derive_trace
 from retrycheck.relations.views import derive_relation
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
@@ -36,71 +50,67 @@ _MAX_VALUATION_COUNT = 256
 def iter_sibling_payments(
     relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
-    return _SiblingPayments(relations).iter_hazards(profile, name)
+    if topic := profile.service.operations[name].topic:
+        yield from guard_fan_out(_iter_hazards(relations, name, topic), name, "works_once")
 
 
-class _SiblingPayments:
-    def __init__(self, relations: Relations) -> None:
-        self._relations = relations
-        self._get_payments = functools.cache(self._map_payments)
+def _iter_hazards(relations: Relations, name: str, topic: str) -> Iterator[Hazard]:
+    if not _has_siblings(relations, topic)[None]:
+        return
+    if not (signatures := _record_payments(relations, name)[None]):
+        return
+    groups, recorded = _group_by_payment(relations, topic), RecordedWork(relations)
+    for label, own in signatures.items():
+        target = get_label_target(label)
+        siblings = select_subscribers(groups[label], own, operator.not_)
+        # Further siblings add no finding, and a query that skips them outlives their edits.
+        yield from iter_until_failure(
+            hazard
+            for sibling in siblings
+            if sibling != name
+            for repeat in recorded.iter_repeats(
+                _record_payments(relations, sibling)[label],
+                _record_payments(relations, name)[label],
+                _is_same_call,
+            )
+            for hazard in _check_repeat(name, sibling, topic, repeat)
+        )
+        for _, sibling in groups.get(target, {}).get(frozenset(), [])[:1]:
+            reason = (
+                f"{sibling} forwards each message of {topic} to hundreds of others, of which "
+                f"some work on {target[1]} too. Forward fewer of these messages to busy "
+                "topics, or `accept` this."
+            )
+            yield Hazard(name, "works_once", target[1], reason)
 
-    def iter_hazards(self, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
-        if topic := profile.service.operations[name].topic:
-            yield from guard_fan_out(self._iter_repeats(name, topic), name, "works_once")
 
-    def _iter_repeats(self, name: str, topic: str) -> Iterator[Hazard]:
-        if not (_has_siblings(self._relations, topic)[None] and self._get_payments(name)):
-            return
-        by_label = _group_by_payment(self._relations, topic)
-        targets = frozenset(get_work_target(g[0]) for g in self._get_payments(name).values())
-        for label, payments in self._get_payments(name).items():
-            target = get_work_target(payments[0])
-            for sibling in (other for other in by_label.get(label, ()) if other != name):
-                hazards = list(self._iter_sibling_repeats(name, sibling, label, targets))
-                yield from hazards
-                # Further siblings add no finding, and a query that skips them outlives their edits.
-                if any(hazard.reason for hazard in hazards):
-                    break
-            for sibling in by_label.get(target, ())[:1]:
-                reason = (
-                    f"{sibling} forwards each message of {topic} to hundreds of others, of which "
-                    f"some work on {target[1]} too. Forward fewer of these messages to busy "
-                    "topics, or `accept` this."
-                )
-                yield Hazard(name, "works_once", target[1], reason)
+def _check_repeat(name: str, sibling: str, topic: str, repeat: Repeat) -> Iterator[Hazard]:
+    if not repeat.shared_keys and can_both_run(repeat.first.site, repeat.second.site):
+        target = get_step_target(repeat.second.site.step)
+        reason = (
+            f"It and {sibling} each send the values of one message of {topic} to "
+            f"{target}, under different keys. Let only one of them do that. If the two "
+            "are different work, give them different literals in `values`."
+        )
+        yield settle_repeat(Hazard(name, "works_once", target, reason), repeat)
 
-    def _iter_sibling_repeats(
-        self, name: str, sibling: str, label: Hashable, targets: frozenset[Target]
-    ) -> Iterator[Hazard]:
-        target = get_work_target(self._get_payments(name)[label][0])
-        originals = self._get_payments(sibling, targets)
-        for repeat in iter_repeats(
-            originals, {label: self._get_payments(name)[label]}, _is_same_call
-        ):
-            if not repeat.shared_keys and can_both_run(repeat.first.site, repeat.second.site):
-                topic = repeat.second.site.list_path()[0].attempt.operation.topic
-                reason = (
-                    f"It and {sibling} each send the values of one message of {topic} to "
-                    f"{target[1]}, under different keys. Let only one of them do that. If the two "
-                    "are different work, give them different literals in `values`."
-                )
-                yield settle_repeat(Hazard(name, "works_once", target[1], reason), repeat)
 
-    def _map_payments(
-        self, name: str, targets: frozenset[Target] | None = None
-    ) -> dict[Hashable, list[Work]]:
-        profile = self._relations.profiles[get_service_name(name)]
-        fields = profile.service.operations[name].input.fields
-        footprint = profile.footprints[name]
-        if not (footprint.externals or any(fields[n].kind == "int" for n in footprint.read_fields)):
-            return {}
-        attempt = Attempt(self._relations, name)
-        by_label = map_relayed_work(filter(_can_start_payment, attempt.list_sites()), targets)
-        payments = {
-            label: [w for w in group if (is_payment(w) or _sends_field(w)) and _is_requested(w)]
-            for label, group in by_label.items()
-        }
-        return {label: group for label, group in payments.items() if group}
+@derive_trace(level=WORK_LEVEL)
+def _record_payments(relations: Relations, name: str) -> Mapping[Hashable, Any]:
+    """Return the records by label, and as the item `None` their signatures."""
+    profile = relations.profiles[get_service_name(name)]
+    fields, footprint = profile.service.operations[name].input.fields, profile.footprints[name]
+    if not (footprint.externals or any(fields[n].kind == "int" for n in footprint.read_fields)):
+        return {None: {}}
+    starts = filter(_can_start_payment, Attempt(relations, name).list_sites())
+    is_requested, records = functools.cache(_is_requested), dict[Hashable, list[WorkRecord]]()
+    for label, group in map_relayed_work(starts).items():
+        for work in group:
+            has_amount = is_payment(work)
+            if (has_amount or _sends_field(work)) and is_requested(work.site.attempt):
+                record = record_work(work, admits_any_literals=has_amount and not work.column)
+                records.setdefault(label, []).append(record)
+    return {**records, None: map_signatures(records)}
 
 
 @derive_relation()
@@ -108,19 +118,23 @@ def _has_siblings(relations: Relations, topic: str) -> Mapping[None, bool]:
     return {None: len(list_subscribers(relations, topic)) > 1}
 
 
-@derive_relation(level=WORK_LEVEL)
-def _list_payment_labels(relations: Relations, name: str) -> Mapping[None, list[Hashable]]:
+@derive_relation(level=WORK_LEVEL + 1)
+def _map_payment_signatures(
+    relations: Relations, name: str
+) -> Mapping[None, dict[Hashable, frozenset[Signature]]]:
     """If the messages of `name` fan out too widely, the targets of all its work stand for them."""
     try:
-        return {None: list(_SiblingPayments(relations)._map_payments(name))}
+        return {None: _record_payments(relations, name)[None]}
     except FanOutError:
         sites = filter(_can_start_payment, Attempt(relations, name).list_sites())
-        return {None: [*sorted({item for site in sites for item in collect_targets(site, True)})]}
+        targets = {item for site in sites for item in collect_targets(site, True)}
+        return {None: dict.fromkeys(sorted(targets), frozenset())}
 
 
-@derive_relation(level=WORK_LEVEL + 1)
-def _group_by_payment(relations: Relations, topic: str) -> Mapping[Hashable, list[str]]:
-    return group_subscribers(relations, topic, _list_payment_labels)
+@derive_relation(level=WORK_LEVEL + 2)
+def _group_by_payment(relations: Relations, topic: str) -> Mapping[Hashable, SubscriberGroups]:
+    names = list_subscribers(relations, topic)
+    return group_subscribers((n, _map_payment_signatures(relations, n)[None]) for n in names)
 
 
 def _sends_field(work: Work) -> bool:
@@ -140,10 +154,9 @@ def _can_start_payment(site: StepInstance) -> bool:
     return not isinstance(step, Publish) or sum(map(is_marked_as_work, flow.steps)) == 1
 
 
-def _is_requested(work: Work) -> bool:
-    """Tell whether `work` is a step of the subscriber, or the only such work of its receiver."""
-    attempt = work.site.attempt
-    return attempt.source is None or sum(map(len, map_work(attempt.list_sites()).values())) == 1
+def _is_requested(attempt: Attempt) -> bool:
+    """Tell whether `attempt` is that of the subscriber, or of a receiver with only one work."""
+    return attempt.source is None or sum(map(len, map_work(list_work_sites(attempt)).values())) == 1
 
 
 def can_both_run(first: StepInstance, second: StepInstance) -> bool:

@@ -77,12 +77,13 @@ class _EarlySends:
                         for other in writes
                     )
                 }
-                for reaction in (
-                    self._reactions.list_reactions(write.operation, change) if indexes else ()
-                ):
+                if not indexes:
+                    continue
+                for reaction in self._reactions.list_reactions(write.operation, change, name):
                     if reaction.fails and self._is_at(reaction.route, name, indexes, key):
                         yield from self._iter_blocked_commits(write, change, reaction)
-                    if indexes & queued and self._reactions.loses_work(reaction):
+                if indexes & queued:
+                    for reaction in self._reactions.list_losses(write.operation, change):
                         yield from self._iter_lost_jobs(name, indexes, key, write, reaction)
 
     def _iter_blocked_messages(
@@ -106,7 +107,7 @@ class _EarlySends:
                     if any(
                         self._needs_sends(writer, name, later)
                         and self._blocks_sends(reaction, name, later, start, sources)
-                        for reaction in self._reactions.list_reactions(writer, change)
+                        for reaction in self._reactions.list_reactions(writer, change, name)
                         if reaction.fails and reaction.route[:2] == (name, call.index)
                     ):
                         reason = (

@@ -13,7 +13,15 @@ from retrycheck.analysis.footprints import Channel, get_output_channel, is_send
 from retrycheck.lints.attempts import Attempt, StepInstance
 from retrycheck.lints.relays import is_relay
 from retrycheck.lints.repeated_jobs import list_subscribers
-from retrycheck.lints.repeated_work import Target, Work, get_work_target, map_work
+from retrycheck.lints.repeated_work import (
+    Target,
+    Work,
+    get_keyed_target,
+    get_work_target,
+    is_keyed_target,
+    list_work_sites,
+    map_work,
+)
 from retrycheck.model.expressions import InputField
 from retrycheck.model.steps import Insert, Update
 from retrycheck.relations.index import Relations
@@ -27,13 +35,19 @@ class _Summary(NamedTuple):
 
 def collect_targets(site: StepInstance, is_relayed: bool) -> frozenset[Target]:
     """With `is_relayed`, follow only the receivers that pass their input on."""
-    return _close_summary(site.attempt.relations, _summarize_sites([site]), is_relayed)
+    targets = _close_summary(site.attempt.relations, _summarize_sites([site]), is_relayed)
+    return frozenset(itertools.filterfalse(is_keyed_target, targets))
+
+
+def can_lead_to_work(site: StepInstance) -> bool:
+    relations = site.attempt.relations
+    return any(_has_targets(relations, channel)[None] for channel in _iter_outputs(site))
 
 
 def collect_common_targets(
     first: StepInstance, second: StepInstance, failed: Container[str], is_relayed: bool
 ) -> frozenset[Target]:
-    """Leave out the targets whose names are in `failed`."""
+    """Return both plain and keyed targets. Leave out those whose names are in `failed`."""
     relations = first.attempt.relations
     own, other = _summarize_sites([first]), _summarize_sites([second])
     # A query reads only the intersections, which most new subscribers leave equal.
@@ -58,8 +72,9 @@ def _summarize_sites(sites: list[StepInstance]) -> _Summary:
     """A row that a poller can select is a job, but literals can make it work."""
     works = [work for group in map_work(sites).values() for work in group]
     works += (Work(site, {}) for site in sites if site.attempt.list_pollers(site.step))
+    targets = {*map(get_work_target, works), *(get_keyed_target(work.site) for work in works)}
     outputs = (channel for site in sites for channel in _iter_outputs(site))
-    return _Summary(frozenset(map(get_work_target, works)), frozenset(outputs))
+    return _Summary(frozenset(targets), frozenset(outputs))
 
 
 def _iter_outputs(site: StepInstance) -> Iterator[Channel]:
@@ -86,7 +101,7 @@ def _close_summary(relations: Relations, summary: _Summary, is_relayed: bool) ->
 def _summarize_work(relations: Relations, name: str, is_relayed: bool) -> Mapping[None, _Summary]:
     """A literal in a tested field can skip the work that keeps an operation from being a relay."""
     attempt = Attempt(relations, name)
-    sites = attempt.list_sites()
+    sites = list_work_sites(attempt)
     if is_relayed and InputField not in map(type, attempt.flow.tested_expressions):
         sites = list(filter(is_relay, sites))
     return {None: _summarize_sites(sites)}
@@ -122,6 +137,12 @@ def _intersect_closure(
         other = _close_channel(relations, other, is_relayed)[None]
     smaller, larger = sorted((_close_channel(relations, channel, is_relayed)[None], other), key=len)
     return {None: smaller if smaller <= larger else smaller & larger}
+
+
+@derive_relation(level=3)
+def _has_targets(relations: Relations, channel: Channel) -> Mapping[None, bool]:
+    own = _summarize_receivers(relations, channel, False)[None].targets
+    return {None: bool(own or _close_channel(relations, channel, False)[None])}
 
 
 @derive_relation(level=3)

@@ -92,7 +92,14 @@ def _find_senders(senders: Senders, channel: Channel, fields: tuple[str, ...]) -
             for send in profile.footprints[name].sends[channel]
         )
     ]
-    return {"names": names, "exists": bool(names)}
+    services = sorted(set(map(get_service_name, names)))
+    return {"names": names, "services": services, "exists": bool(names)}
+
+
+def list_keyed_services(senders: Senders, flow: Flow) -> list[str]:
+    """Return the services with a send that can pass on the key of `flow`, other than a job."""
+    services: list[str] = _find_senders(senders, flow.channel, _list_key_fields(flow))["services"]
+    return services
 
 
 @derive_relation(level=1)
@@ -111,7 +118,7 @@ def _group_senders(
         RouteFinder(senders.profiles, senders.sending_services),
         dict[Channel, dict[str, None]](),
     )
-    for send in finder._list_sends(channel, ()):
+    for send in finder.list_sends_on(channel):
         groups.setdefault(finder.get_input_channel(send.operation), {})[send.operation] = None
     return {None: {source: tuple(names)[:2] for source, names in groups.items()}}
 
@@ -142,7 +149,7 @@ def _summarize_sends(
     senders: Senders, channel: Channel, names: tuple[str, ...], has_local_key: bool
 ) -> Mapping[None, list[_SendSummary]]:
     """Return the sends that can pass a key on in `names`. Most edits of a sender keep these."""
-    services = sorted(senders.sending_services.get(channel, ())) if channel.is_topic else [""]
+    services = _find_senders(senders, channel, names)["services"] if channel.is_topic else [""]
     parts = (_summarize_service_sends(senders, channel, names, name)[None] for name in services)
     return {None: [s for part in parts for s in part if has_local_key or _can_pass_key(s, names)]}
 
@@ -205,7 +212,10 @@ class RouteFinder:
 
     def list_sends_to(self, operation: str) -> list[Send]:
         """Return the steps of the model that give `operation` an input."""
-        return self._list_sends(self.get_input_channel(operation), ())
+        return self.list_sends_on(self.get_input_channel(operation))
+
+    def list_sends_on(self, channel: Channel) -> list[Send]:
+        return self._list_sends(channel, ())
 
     def collect_upstream_channels(self, channel: Channel, ignored: str) -> set[Channel]:
         """Return `channel`, and those from which operations other than `ignored` lead to it."""
@@ -223,6 +233,12 @@ class RouteFinder:
             return _has_job_sender(self.senders, operation)[None]
         channel = self.get_input_channel(operation)
         return bool(_find_senders(self.senders, channel, ())["exists"])
+
+    def has_source(self, flow: Flow) -> bool:
+        """Tell whether `list_sources` can have a route into `flow`."""
+        name, fields = flow.channel.name, _list_key_fields(flow)
+        is_polled = not flow.channel.is_topic and name in self.get_profile(name).pollers
+        return is_polled or bool(_find_senders(self.senders, flow.channel, fields)["exists"])
 
     def _list_sends(
         self, channel: Channel, names: tuple[str, ...], service: str = ""

@@ -6,7 +6,7 @@ name their steps by ordinals, so that most edits of a sender change nothing.
 
 import functools
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import product
 from typing import NamedTuple
 
@@ -22,7 +22,9 @@ from retrycheck.relations.routes import (
     Senders,
     collect_upstream_flows,
     create_flow,
+    list_keyed_services,
 )
+from retrycheck.relations.traced_relations import derive_trace
 from retrycheck.relations.views import derive_relation
 from retrycheck.schema.requirements import get_service_name
 
@@ -75,6 +77,39 @@ class SharedSenders:
             and flow.can_both_run(flow.steps[first.step_index], flow.steps[second.step_index])
             and can_all_hold(first.guards | second.guards)
         )
+
+
+def has_route_from(finder: RouteFinder, start: Route, operations: frozenset[str]) -> bool:
+    """Tell whether `list_routes` has a route from one of `operations`."""
+    routes = finder.list_local_routes(start)
+    flows = frozenset(filter(None, (create_flow(finder, route) for route in routes)))
+    return any(route.operation in operations for route in routes) or (
+        bool(flows) and _has_source_in(finder.senders, flows, operations)[None]
+    )
+
+
+@derive_trace(level=6)
+def _has_source_in(
+    senders: Senders, flows: frozenset[Flow], operations: frozenset[str]
+) -> Mapping[None, bool]:
+    finder = RouteFinder(senders.profiles, senders.sending_services)
+    services = set(map(get_service_name, operations))
+
+    def iter_sources(flow: Flow) -> Iterator[Route]:
+        names = services.intersection(list_keyed_services(senders, flow))
+        for service in names if flow.channel.is_topic else [""]:
+            yield from finder.list_sources(flow, service=service)
+
+    names = {r.operation for flow in _collect_flows(senders, flows) for r in iter_sources(flow)}
+    return {None: not names.isdisjoint(operations)}
+
+
+def _collect_flows(senders: Senders, flows: frozenset[Flow]) -> frozenset[Flow]:
+    """Return `flows` with all that are upstream."""
+    flows |= collect_upstream_flows(senders, flows)
+    for channel in {flow.channel for flow in flows}:
+        _read_senders(senders, channel)
+    return flows
 
 
 @derive_relation()
@@ -156,17 +191,27 @@ def _map_service_forks(senders: Senders, flow: Flow, service: str) -> Mapping[No
 @derive_relation(level=5)
 def _map_direct_forks(senders: Senders, flow: Flow) -> Mapping[None, _Forks]:
     channel = flow.channel
-    services = _list_forking_services(senders, channel)[None] if channel.is_topic else [""]
+    services = [""]
+    if channel.is_topic:
+        keyed = set(list_keyed_services(senders, flow))
+        services = [s for s in _list_forking_services(senders, channel)[None] if s in keyed]
     return {None: _join_forks(_map_service_forks(senders, flow, each)[None] for each in services)}
 
 
-@derive_relation(level=6)
+@derive_trace(level=1)
+def _read_senders(senders: Senders, channel: Channel) -> Mapping[None, bool]:
+    """A sender with a looked-up key can begin further routes once that is resolved."""
+    RouteFinder(senders.profiles, senders.sending_services).list_sends_on(channel)
+    return {}
+
+
+@derive_trace(level=6)
 def _map_upstream_forks(senders: Senders, flows: frozenset[Flow]) -> Mapping[None, _Forks]:
-    upstream = flows | collect_upstream_flows(senders, flows)
+    upstream = _collect_flows(senders, flows)
     return {None: _join_forks(_map_direct_forks(senders, flow)[None] for flow in upstream)}
 
 
-@derive_relation(level=7)
+@derive_trace(level=7)
 def _has_fork(
     senders: Senders, flows: frozenset[Flow], other_flows: frozenset[Flow]
 ) -> Mapping[None, bool]:

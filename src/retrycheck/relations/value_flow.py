@@ -28,7 +28,14 @@ from retrycheck.relations.arrivals import (
     iter_positions,
 )
 from retrycheck.relations.projections import Subject
-from retrycheck.relations.routes import Flow, Route, RouteFinder, Senders, create_flow
+from retrycheck.relations.routes import (
+    Flow,
+    Route,
+    RouteFinder,
+    Senders,
+    create_flow,
+    list_keyed_services,
+)
 from retrycheck.relations.views import DerivedRelations, create_view, derive_relation
 from retrycheck.relations.work_limit import WorkLimitError
 
@@ -131,7 +138,7 @@ def _list_edges(senders: Senders, node: _Node) -> Mapping[None, _Edges]:
     subject = node.subject
     if not (isinstance(subject, Flow) and subject.channel.is_topic):
         return {None: _follow_sends(senders, node, "")}
-    services = sorted(senders.sending_services.get(subject.channel, ()))
+    services = list_keyed_services(senders, subject)
     if len(services) <= _MAX_UNSPLIT_SERVICE_COUNT:
         return {None: _follow_sends(senders, node, "")}
     parts = [_list_service_edges(senders, node, service)[None] for service in services]
@@ -159,7 +166,7 @@ def _follow_sends(senders: Senders, node: _Node, service: str) -> _Edges:
     positions = (position for route in routes for position in iter_positions(route))
     return _Edges(
         [create_arrival(finder, route, node.key) for route in routes],
-        tuple(dict.fromkeys(_Node(flow, flow.key) for flow in flows)),
+        tuple(dict.fromkeys(_Node(flow, flow.key) for flow in flows if finder.has_source(flow))),
         frozenset(flow.channel for flow in flows),
         frozenset((p, t) for p, t in positions if type(t) is not InputField and t != FIXED),
     )

@@ -37,6 +37,7 @@ _Derivation = TypeVar("_Derivation", bound=Callable[..., Mapping[Any, Any]])
 
 _DERIVATIONS: dict[Hashable, tuple[int, Callable[..., Mapping[Any, Any]]]] = {}
 _MAX_OWN_ENTRY_COUNT = 2000
+_RESOLUTION_REQUEST: Subject = ("<resolution request>", None)
 
 
 def register_projection(compute: Callable[[ServiceProfile], _V]) -> Callable[[ServiceProfile], _V]:
@@ -277,12 +278,19 @@ def create_view(derived: DerivedRelations, reads: set[Subject]) -> Relations:
 def create_resolved_view(view: Relations) -> Relations | None:
     """Return `view` with the services of `looked_up_keys`, if it has read steps that differ."""
     views = cast(_ProfileViews, view.profiles)
+    if _RESOLUTION_REQUEST in views.reads:
+        return _resolve_view(view)
     for profile in cast(Iterable[_ProfileView], dict.values(views)):
         resolution, service = find_resolution(profile._profile), profile.service.name
         for name in resolution.operations if resolution else ():
             if ("steps", name) in views.reads or ("operation", service, name) in views.reads:
                 return _resolve_view(view)
     return None
+
+
+def request_resolved_view(view: Relations) -> None:
+    """Make `create_resolved_view` return one for `view`, whatever that has read."""
+    cast(_ProfileViews, view.profiles).reads.add(_RESOLUTION_REQUEST)
 
 
 def _resolve_view(view: Relations) -> Relations:

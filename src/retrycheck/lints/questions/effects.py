@@ -35,9 +35,10 @@ def iter_effects(
 
     A call or a lookup of one of `asked` ends a path.
     """
-    queue, visited = [(name, list(steps))], {name}
-    for operation, candidates in queue:
+    queue, visited = [name], {name}
+    for operation in queue:
         flow = get_flow(relations, operation)
+        candidates = list(steps if operation == name else flow.steps)
         for step in candidates:
             spend_work()
             is_compensation = bool(getattr(step, "compensates", ()))
@@ -48,7 +49,7 @@ def iter_effects(
             if is_send(step):
                 receivers = [n for n in list_receivers(relations, step) if n not in visited]
                 visited.update(receivers)
-                queue += ((n, list(get_flow(relations, n).steps)) for n in receivers)
+                queue += receivers
             elif is_applied_call(relations, step):
                 yield (operation, step.index), get_step_target(step)
             elif any(iter_increments(flow, step)):

@@ -95,7 +95,7 @@ def _can_share_row(relations: Relations, steps: Sequence[StepId], counts: Sequen
     return len(set(steps)) > 1 or not set(map(InputField, identity)).issubset(counts[0].key)
 
 
-@derive_relation(level=2)
+@derive_relation(level=5)
 def _map_shared_postings(
     relations: Relations, topic: str
 ) -> Mapping[str, list[tuple[int, list[_Posting]]]]:
@@ -151,7 +151,7 @@ def _propagate(
     return labels
 
 
-@derive_relation(level=1)
+@derive_relation(level=4)
 def _map_channel_uses(
     relations: Relations, channel: Channel, literals: _Literals
 ) -> Mapping[str, list[_Use]]:
@@ -165,7 +165,7 @@ def _map_channel_uses(
     return {field: list(items) for field, items in uses.items()}
 
 
-@derive_relation()
+@derive_relation(level=3)
 def _map_uses(
     relations: Relations, name: str, literals: _Literals
 ) -> Mapping[None, list[tuple[int, str, _Use]]]:
@@ -192,12 +192,55 @@ def _map_uses(
                 for n, value in sent.items()
                 if isinstance(value, Constant) and isinstance(value.value, str | bool)
             }
+            tested = [
+                item for item in passed.items() if _is_tested(relations, channel, item[0])[None]
+            ]
             uses += (
-                (step.index, field, _Amount(channel, tuple(sorted(passed.items())), n))
+                (step.index, field, _Amount(channel, tuple(sorted(tested)), n))
                 for n, value in values.items()
                 for field in sorted(amounts & flow.collect_fields([value]))
             )
     return {None: uses}
+
+
+@derive_relation(level=2)
+def _is_tested(relations: Relations, first: Channel, field: str) -> Mapping[None, bool]:
+    """A literal that no condition downstream reads, such as that of a `derive`, decides no use."""
+    visited = {(first, field)}
+    for channel, name in (pending := [*visited]):
+        summary = _summarize_field_tests(relations, channel)
+        if None in (successors := summary.get(name, frozenset())):
+            return {None: True}
+        added = {item for item in successors if item} - visited
+        pending += sorted(added)
+        visited |= added
+    return {None: False}
+
+
+@derive_relation(level=1)
+def _summarize_field_tests(
+    relations: Relations, channel: Channel
+) -> Mapping[str, frozenset[tuple[Channel, str] | None]]:
+    """Map each field to those in which a receiver passes it on, or to `None` if one tests it."""
+    successors = defaultdict[str, set[tuple[Channel, str] | None]](set)
+    for name in list_subscribers(relations, channel.name) if channel.is_topic else [channel.name]:
+        for field, successor in _list_field_successors(relations, name)[None]:
+            successors[field].add(successor)
+    return {n: frozenset([None] if None in each else each) for n, each in successors.items()}
+
+
+@derive_relation()
+def _list_field_successors(
+    relations: Relations, name: str
+) -> Mapping[None, set[tuple[str, tuple[Channel, str] | None]]]:
+    profile = get_profile(relations, name)
+    flow, pairs = profile.get_data_flow(name), set[tuple[str, tuple[Channel, str] | None]]()
+    pairs.update((e.name, None) for e in flow.tested_expressions if isinstance(e, InputField))
+    for step in (each for each in flow.steps if isinstance(each, _Work) and not each.bookkeeping):
+        for channel, values in _iter_outputs(profile, step):
+            sent = ((flow.resolve_value(value), field) for field, value in values.items())
+            pairs.update((v.name, (channel, n)) for v, n in sent if isinstance(v, InputField))
+    return {None: pairs}
 
 
 def _iter_outputs(
