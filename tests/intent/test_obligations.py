@@ -271,3 +271,9 @@ def test_edit_decides_only_the_obligations_that_it_reaches(monkeypatch):
         files = build_files(BY_ORDER, {"externals/sms": "{idempotency: by_key}"}, mailer)
         render_model(loader.load(files), pipeline=pipeline, select=("*/once_per",))
     assert decided == ["sms/once_per"]
+    decided.clear()
+    mailer = create_service("{call: sms, key: input.id}")
+    files = build_files(BY_ORDER, {"externals/sms": "{idempotency: by_key}"}, mailer)
+    undone = render_model(loader.load(files), pipeline=pipeline, select=("*/once_per",))
+    assert decided == []
+    assert undone == render_model(loader.load(files), select=("*/once_per",))

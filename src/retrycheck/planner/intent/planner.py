@@ -3,6 +3,7 @@
 import glob
 from collections import defaultdict
 from collections.abc import Collection, Iterator
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -19,6 +20,13 @@ from retrycheck.schema.intent import EFFECT_REQUIREMENT, FLOW_REQUIREMENT
 from retrycheck.schema.options import RunOptions, is_selected
 from retrycheck.schema.values import compute_digest
 
+_MAX_VERSION_COUNT = 3
+
+
+class _Decision(NamedTuple):
+    verdict: IntentVerdict | None
+    reads: set[Subject]
+
 
 class IntentPlanner:
     """Follows a sequence of plans. A service's plan is a new object if anything in it differs.
@@ -30,7 +38,9 @@ class IntentPlanner:
         self._services: dict[str, ServicePlan] = {}
         self._steps: dict[str, ServiceSteps] = {}
         self._members: dict[Subject, set[str]] = {}
-        self._decisions: dict[bytes, tuple[IntentVerdict | None, set[Subject]]] = {}
+        self._decisions: dict[bytes, _Decision] = {}
+        # The latest decisions of each goal, with the plans that they have read.
+        self._versions: dict[bytes, list[tuple[_Decision, dict[str, ServicePlan]]]] = {}
 
     def decide_obligations(
         self, plan: RunPlan, further_ids: Collection[str] = ()
@@ -42,12 +52,33 @@ class IntentPlanner:
         for goal in iter_goals(plan.index.model, replace(plan.options, select=select)):
             key = compute_digest(goal)
             decision = previous.get(key)
-            if decision is None or not changes.isdisjoint(decision[1]):
-                view = RunView(plan, self._steps, self._members)
-                decision = _decide_goal(view, goal), view.reads
+            if decision is None or not changes.isdisjoint(decision.reads):
+                decision = self._find_decision(plan, goal, key)
             decisions[key] = decision
         self._decisions = decisions
-        return [verdict for verdict, _ in decisions.values() if verdict is not None]
+        self._versions = {key: self._versions.get(key, []) for key in decisions}
+        return [each.verdict for each in decisions.values() if each.verdict is not None]
+
+    def forget_earlier_runs(self) -> None:
+        self._versions = {}
+
+    def _find_decision(self, plan: RunPlan, goal: IntentGoal, key: bytes) -> _Decision:
+        """Each pull request undoes the edit of the one before, so an earlier decision can hold."""
+        versions = self._versions.setdefault(key, [])
+        for index, (decision, plans) in enumerate(versions):
+            if self._map_read_plans(plan, decision.reads) == plans:
+                versions.insert(0, versions.pop(index))
+                return decision
+        view = RunView(plan, self._steps, self._members)
+        decision = _Decision(_decide_goal(view, goal), view.reads)
+        versions.insert(0, (decision, self._map_read_plans(plan, view.reads)))
+        del versions[_MAX_VERSION_COUNT:]
+        return decision
+
+    def _map_read_plans(self, plan: RunPlan, reads: set[Subject]) -> dict[str, ServicePlan]:
+        """These decide the value of each of `reads`."""
+        names = set[str]().union(*(self._members.get(subject, ()) for subject in reads))
+        return {name: plan.services[name] for name in names}
 
     def _update_services(self, plan: RunPlan) -> set[Subject]:
         """Return the subjects in which a service that differs from the last run takes part."""
