@@ -65,6 +65,12 @@ def iter_slow_steps(self, model, options):
 
 Planner.iter_planning_steps = iter_slow_steps
 """
+PAUSE_TEMPLATE = """
+async def keep_template(*_):
+    pass
+
+supply.PlannerSupply._advance_template = keep_template
+"""
 MEMORY_LIMIT_BYTES = 400 * 2**20
 LEAK_MEMORY = f"""
 from retrycheck.model.loader import ModelLoader
@@ -323,15 +329,28 @@ def test_idle_planner_returns_to_the_base_of_its_run_and_survives_an_invalid_one
     server.wait_for_forks()
     invalid_id = server.client.submit_run(create_large_files() | {"bad.yaml": b"["}).id
     wait_until(lambda: server.client.get_status(invalid_id).has_ended)
-    for run_id in (base_id, invalid_id):
+    # The invalid base is loaded too, for the check of the deployment.
+    for run_id, own_count in ((base_id, 2), (invalid_id, 3)):
         load_count = len(server.list_loads())
         assert_proven(server.client, server.client.submit_run(create_large_files(), base=run_id).id)
-        # The second load is that of the base, for the check of the deployment.
-        (run_pid, _), _, (rewind_pid, _) = wait_until(
-            lambda count=load_count: len(loads := server.list_loads()[count:]) == 3 and loads
+        (run_pid, _), *_, (rewind_pid, _) = wait_until(
+            lambda n=load_count, m=own_count: len(loads := server.list_loads()[n:]) == m and loads
         )
         assert run_pid == rewind_pid
     assert get_metric(server.node.url, "retrycheck_planner_failures_total") == 0
+
+
+def test_idle_planners_follow_each_merge_while_the_template_pauses(deployment, tmp_path):
+    server = LoggedServer(deployment, tmp_path / "server")
+    client = server.start(PAUSE_TEMPLATE).client
+    deployment.start_workers(server.node)
+    assert_proven(client, client.submit_run(create_large_files()).id)
+    server.wait_for_forks()
+    for _ in range(2):
+        load_count = len(server.list_loads())
+        assert_proven(client, client.submit_run(create_large_files()).id)
+        wait_until(lambda count=load_count: len(server.list_loads()) >= count + PLANNER_COUNT)
+        assert len({pid for pid, _ in server.list_loads()[load_count:]}) == PLANNER_COUNT
 
 
 def test_planner_that_has_grown_is_replaced_and_no_run_is_interrupted(sqlite_deployment):

@@ -78,6 +78,14 @@ def test_recent_model_is_the_base_of_two_runs_and_no_entry_of_a_merge_queue(stor
     assert store.read(find_recent_model).manifest == head.files.manifest
 
 
+def test_recent_model_is_the_newest_base_although_edits_of_another_finish_later(store):
+    old_base, base = create_run(), create_run()
+    edits = [create_run(details=runs.RunDetails(base=old_base.id)) for _ in range(2)]
+    for run in (old_base, base, *edits):
+        store.finish_run([run.id.encode()], run)
+    assert store.read(find_recent_model).manifest == base.files.manifest
+
+
 def test_cache_returns_the_first_stored_result(store):
     cache = SqlResultCache(store.database, should_wait=False)
     first, other_facts = CacheEntry(b"k", b"f", b"first"), CacheEntry(b"k", b"g", b"other")

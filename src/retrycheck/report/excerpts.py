@@ -93,7 +93,7 @@ def open_excerpts(reports: Sequence[RenderedReport]) -> list[LazyReport]:
 
 
 def open_obligations(reports: Sequence[RenderedReport]) -> list[LazyReport]:
-    """Like `open_excerpts`, with only the header and the obligations, less `assuming_steps`."""
+    """Like `open_excerpts`, with only the header and the obligations, less their steps."""
     all_parts = [report.parts for report in reports if report.parts]
     if len(all_parts) < len(reports):
         return [LazyReport(report.join_chunks()) for report in reports]

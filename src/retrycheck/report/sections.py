@@ -58,8 +58,8 @@ class Section:
     holds those whose findings a summary has, and `roles` those whose steps it lists. `chunks` have
     only the obligations that match `select`. `blocking_services` holds the other services with a
     listed blocker, which had no `accept`, and `disproofs` each result of `has_unaccepted_disproof`.
-    `abridged_content` is that of `chunks` without `assuming_steps`, if they have any. A section
-    that `is_mixed` omits those, and serves only the model of two releases.
+    `abridged_content` is that of `chunks` without the members that describe steps, if they have
+    any. A section that `is_mixed` omits those, and serves only the model of two releases.
     """
 
     chunks: tuple[ReportChunk, ...] = ()
@@ -245,8 +245,10 @@ def _create_section(
     }
     cited_ids = {citation.obligation.id for citation in totals.citations}
     reports = [_abridge_blockers(r) if r.id in cited_ids else r for r in reports]
-    abridged = (replace(report, assuming_steps=None) for report in reports)
-    has_steps = any(report.assuming_steps is not None for report in reports)
+    has_steps = not inputs.loaded.is_mixed and any(
+        report.assuming_steps is not None or report.findings for report in reports
+    )
+    abridged = map(_remove_steps, reports)
     return Section(
         encode_obligations(reports),
         {name: inputs.loaded.compiled_services[name] for name in names},
@@ -257,6 +259,11 @@ def _create_section(
         abridged_content=b"".join(_iter_contents(abridged)) if has_steps else b"",
         is_mixed=inputs.loaded.is_mixed,
     )
+
+
+def _remove_steps(obligation: ObligationReport) -> ObligationReport:
+    findings = tuple(replace(item, steps=(), step_signatures=()) for item in obligation.findings)
+    return replace(obligation, findings=findings, assuming_steps=None)
 
 
 def _abridge_blockers(obligation: ObligationReport) -> ObligationReport:

@@ -2,7 +2,7 @@
 
 import functools
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from retrycheck.analysis.footprints import Channel
@@ -29,6 +29,10 @@ class _Fault(NamedTuple):
     scope: str
     family: str
     target: str
+
+
+# Each finding has its position among all.
+_FindingIndex = defaultdict[str | None, list[tuple[int, _Fault, Issue]]]
 
 
 class KnownIssues:
@@ -136,6 +140,20 @@ def _iter_faults(
         yield _Fault(scope, family, target.removesuffix(BASE_SUFFIX))
 
 
+def _memoize_for_blockers(find: Callable[[Issue], Issue | None]) -> Callable[[Issue], Issue | None]:
+    """`find` reads only the goal and the key of an issue that has no execution."""
+    results = dict[object, Issue | None]()
+
+    def find_once(issue: Issue) -> Issue | None:
+        if issue.finding is not None:
+            return find(issue)
+        if (key := (issue.goal, issue.key)) not in results:
+            results[key] = find(issue)
+        return results[key]
+
+    return find_once
+
+
 class Attributor:
     def __init__(
         self,
@@ -148,14 +166,21 @@ class Attributor:
         # A tangled model has thousands of issues, and as many known findings.
         self._list_fixed = functools.cache(self._list_fixed_forms)
         self._get_scopes = functools.cache(self._collect_scopes)
+        self._get_targets = functools.cache(self._map_targets)
+        self._get_optional_targets = functools.cache(self._collect_optional_targets)
+        self._find_new_finding = _memoize_for_blockers(new.find_finding)
+        self.find_earlier_form = _memoize_for_blockers(self._find_earlier_form)
+        self._positions = defaultdict[str, list[tuple[int, str]]](list)
+        for position, name in enumerate(lowered):
+            self._positions[get_service_name(name)].append((position, name))
 
     def is_irrelevant(self, issue: Issue) -> bool:
         """Tell whether the gate judges `issue` without a deployment, or it is no fault."""
         if issue.key is None:
             return self._old.has_cause(issue) or self._new.has_cause(issue)
-        return bool(self._new.find_finding(issue)) or self._is_unowed(issue)
+        return bool(self._find_new_finding(issue)) or self._is_unowed(issue)
 
-    def find_earlier_form(self, issue: Issue) -> Issue | None:
+    def _find_earlier_form(self, issue: Issue) -> Issue | None:
         """Return the finding of the base of which `issue` is another form."""
         forms = (known for fault in _iter_faults(issue) for known in self._list_fixed(fault))
         fixed = (known for known in forms if self._old.has_same_step(known, issue))
@@ -164,30 +189,42 @@ class Attributor:
     def _find_restated(self, issue: Issue) -> Issue | None:
         """Beside any other edit, the one execution of `issue` could hide a real loss."""
         known = self._old.find_repeated_send(issue)
-        names = self.list_involved(issue) if known else ()
+        names = self.iter_involved(issue) if known else ()
         return known if all(has_only_repaired_sends(self._releases, n) for n in names) else None
 
     def _list_fixed_forms(self, fault: _Fault) -> list[Issue]:
         """Return the findings of the base whose fix can cause `fault`."""
         targets = self._collect_route_targets(fault)
-        return [
-            known
-            for earlier, known in self._fixed_findings
-            if (
-                self._is_on_route(fault, targets, earlier)
-                if known.finding is None and not known.goal.endswith(_REQUIREMENT_SUFFIXES)
-                else earlier.scope == fault.scope and self._is_form_of(fault, earlier, known)
-            )
+        hazards, by_scope = self._fixed_findings
+        forms = [
+            (position, known)
+            for target in targets
+            for position, earlier, known in hazards.get(target, ())
+            if fault.scope in self._get_scopes(earlier.scope)
         ]
+        forms += (
+            (position, known)
+            for position, earlier, known in by_scope.get(fault.scope, ())
+            if self._is_form_of(fault, earlier, known)
+        )
+        return [known for _, known in sorted(dict(forms).items())]
 
     @functools.cached_property
-    def _fixed_findings(self) -> list[tuple[_Fault, Issue]]:
-        return [
-            (fault, known)
-            for fault, items in self._old.findings.items()
-            if fault not in self._new.findings
-            for known in items
-        ]
+    def _fixed_findings(self) -> tuple[_FindingIndex, _FindingIndex]:
+        """The hazards between operations by target, and the other findings by scope.
+
+        A hazard names its sender, and its channel or the work at its end. The target of one on a
+        field is its channel and its name.
+        """
+        hazards, by_scope = _FindingIndex(list), _FindingIndex(list)
+        fixed = (item for item in self._old.findings.items() if item[0] not in self._new.findings)
+        for position, (fault, known) in enumerate((f, k) for f, items in fixed for k in items):
+            if known.finding is None and not known.goal.endswith(_REQUIREMENT_SUFFIXES):
+                for target in (fault.target, fault.target.rpartition(" ")[0]):
+                    hazards[target].append((position, fault, known))
+            else:
+                by_scope[fault.scope].append((position, fault, known))
+        return hazards, by_scope
 
     def _is_form_of(self, fault: _Fault, earlier: _Fault, known: Issue) -> bool:
         """Tell whether the fix of `earlier`, the fault of `known`, is what causes `fault`."""
@@ -196,15 +233,9 @@ class Attributor:
             return earlier.family == fault.family or (
                 fault.family == "duplicate" and known.family == "key-collision"
             )
-        shared_targets = set.intersection(*self._map_targets(fault.scope))
+        shared_targets = set.intersection(*self._get_targets(fault.scope))
         is_replaced = fault.target not in shared_targets or fault.family == "mixed-values"
         return known.family == fault.family and is_replaced and fault.family != "race"
-
-    def _is_on_route(self, fault: _Fault, targets: set[str | None], hazard: _Fault) -> bool:
-        """A hazard between operations names its sender, and its channel or the work at its end."""
-        # The target of a hazard on a field is its channel and its name.
-        has_target = hazard.target in targets or hazard.target.rpartition(" ")[0] in targets
-        return has_target and fault.scope in self._get_scopes(hazard.scope)
 
     def _collect_route_targets(self, fault: _Fault) -> set[str | None]:
         operation = find_operation(self._releases.old, fault.scope)
@@ -221,17 +252,21 @@ class Attributor:
         reached = self._releases.old_routes.collect_downstream(sender) if sender else set()
         return {sender_name, *reached, *map(get_service_name, (sender_name, *reached))}
 
-    def list_involved(self, issue: Issue) -> list[str]:
-        """Return the lowered operations that can have caused `issue`, the most likely first."""
-        segments = issue.finding.segments if issue.finding else ()
-        steps = (event.step for segment in reversed(segments) for event in segment.events)
-        cited = (segment.violation.step for segment in segments[-1:])
-        names = [step.operation for step in cited if step] + [issue.operation]
-        names += (step.operation for step in steps if step)
+    def iter_involved(self, issue: Issue) -> Iterator[str]:
+        """Yield the lowered operations that can have caused `issue`, the most likely first.
+
+        There is at least one, and a name can repeat.
+        """
+        names = [issue.operation]
+        if segments := issue.finding.segments if issue.finding else ():
+            steps = (event.step for segment in reversed(segments) for event in segment.events)
+            names[:0] = [step.operation for step in [segments[-1].violation.step] if step]
+            names += (step.operation for step in steps if step)
         names.append(issue.obligation.id.rpartition("/")[0])
+        yield from filter(self._lowered.__contains__, names)
         services = set(map(get_service_name, names))
-        names += (name for name in self._lowered if get_service_name(name) in services)
-        return [name for name in dict.fromkeys(names) if name in self._lowered] or [*self._lowered]
+        peers = sorted(item for name in services for item in self._positions.get(name, ()))
+        yield from (name for _, name in peers) if peers else self._lowered
 
     def _is_unowed(self, issue: Issue) -> bool:
         """Tell whether `issue` is the loss of something that one release never does.
@@ -244,17 +279,17 @@ class Attributor:
             return True
         # Another operation that gains or loses the target does not excuse the one that keeps it.
         step = issue.finding.segments[-1].violation.step if issue.finding else None
-        if target in set.intersection(*self._map_targets((step or issue).operation)):
+        if target in set.intersection(*self._get_targets((step or issue).operation)):
             return False
-        involved = self.list_involved(issue)
-        return any(target in self._collect_optional_targets(name) for name in involved)
+        involved = self.iter_involved(issue)
+        return any(target in self._get_optional_targets(name) for name in involved)
 
     def _collect_optional_targets(self, name: str) -> set[str]:
         """Return the targets that only one release has, if the other has none of its own.
 
         A further step that undoes work is owed once that work is done.
         """
-        old, new = self._map_targets(name)
+        old, new = self._get_targets(name)
         merged = self._lowered[name].merged
         further = iter_steps(merged.old_steps + merged.new_steps) if merged else ()
         if (old - new and new - old) or any(getattr(step, "compensates", ()) for step in further):

@@ -13,7 +13,7 @@ from retrycheck.rollout.attribution import Attributor, KnownIssues
 from retrycheck.rollout.confirmation import Confirmer
 from retrycheck.rollout.hazards import Hazard
 from retrycheck.rollout.interfaces import Interfaces
-from retrycheck.rollout.issues import is_collision_of_keys, list_differing_issues
+from retrycheck.rollout.issues import create_decoder, is_collision_of_keys, list_differing_issues
 from retrycheck.rollout.lowering import collect_rekeyed_externals, lower_operations
 from retrycheck.rollout.missed_rows import iter_missed_rows
 from retrycheck.rollout.moved_inputs import iter_moved_inputs
@@ -69,6 +69,7 @@ class RolloutCheck:
         self._hazards = [hazard for hazard in hazards if self._is_selected(hazard.operation)]
         self._further_calls = tuple(self._iter_further_calls())
         self._weakenings = tuple(dict.fromkeys(self._iter_weakenings()))
+        self._decode_obligation = create_decoder()
         self.mixed: LoadedModel | None = None
         if self._lowered:
             assembler = ModelAssembler(base, edit, releases, interfaces, self._lowered)
@@ -128,7 +129,8 @@ class RolloutCheck:
     ) -> list[str]:
         """Add the issues that neither release has alone to `failures`, and return the notes."""
         assert self.mixed is not None
-        issues, new_issues, old_issues = (*list_differing_issues(reports, self._lowered), [])[:3]
+        lists = list_differing_issues(reports, self._lowered, self._decode_obligation)
+        issues, new_issues, old_issues = (*lists, [])[:3]
         releases, lowered = self._releases, self._lowered
         old = KnownIssues(old_issues, True, releases, lowered)
         new = KnownIssues(new_issues, False, releases, lowered)
@@ -142,9 +144,12 @@ class RolloutCheck:
             is_of_operation = find_operation(self.mixed.model, issue.operation) is not None
             if is_repeated or not is_of_operation or attributor.is_irrelevant(issue):
                 continue
-            subject = lowered[attributor.list_involved(issue)[0]].subject
+            subject = lowered[next(attributor.iter_involved(issue))].subject
             if known := attributor.find_earlier_form(issue):
-                notes.setdefault((subject, known.family), describe_note(subject, issue, known))
+                if (subject, known.family) not in notes:
+                    notes[subject, known.family] = describe_note(subject, issue, known)
+            elif not issue.finding:
+                failures[subject].issues.append(issue)
             elif not is_collision_of_keys(issue, rekeyed):
                 is_restated = old.find_repeated_send(issue) is not None
                 if is_restated or confirmer.is_unconfirmed(issue, new.has_duplicate(issue)):

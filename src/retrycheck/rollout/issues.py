@@ -1,6 +1,7 @@
 """Lists what keeps the obligations of a report from being proven, where reports differ."""
 
-from collections.abc import Collection, Container, Iterator, Sequence
+import functools
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -23,6 +24,8 @@ _FAMILIES = {
 }
 _FAMILIES_BY_KIND = {kind: family for family, kinds in _FAMILIES.items() for kind in kinds}
 _DECODER = msgspec.json.Decoder(ObligationReport)
+
+_Decode = Callable[[bytes], ObligationReport]
 
 
 class Issue(NamedTuple):
@@ -63,8 +66,15 @@ def is_collision_of_keys(issue: Issue, targets: Collection[str]) -> bool:
     return len({event.input_index for event in calls if event.target in targets}) > 1
 
 
+def create_decoder() -> _Decode:
+    """Most obligations that differ in the model of both releases are equal in the two releases."""
+    return functools.cache(_DECODER.decode)
+
+
 def list_differing_issues(
-    reports: Sequence[LazyReport], names: Collection[str]
+    reports: Sequence[LazyReport],
+    names: Collection[str],
+    decode_obligation: _Decode = _DECODER.decode,
 ) -> list[list[Issue]]:
     """Return the issues of the operations `names`, and of the obligations that differ.
 
@@ -76,7 +86,15 @@ def list_differing_issues(
     shared = set(contents[0]).intersection(*contents[1:])
     set_ids = [report.blocker_set_ids.items() for report in reports]
     reblocked_ids = sorted({name for other in set_ids[1:] for name, _ in set_ids[0] ^ other})
-    mixed, *others = (_Differences(report, shared, reblocked_ids, names) for report in reports)
+    mixed, *others = (
+        _Differences(
+            report,
+            map(decode_obligation, (item for item in items if item not in shared)),
+            reblocked_ids,
+            names,
+        )
+        for report, items in zip(reports, contents, strict=True)
+    )
     known_blockers = [other.map_blockers() for other in others]
     return [
         list(mixed.iter_new_issues({b for b in known_blockers[0] if b.cause is None})),
@@ -99,15 +117,14 @@ class _Differences:
     def __init__(
         self,
         report: LazyReport,
-        shared: Container[bytes],
+        differing: Iterable[ObligationReport],
         reblocked_ids: Sequence[str],
         names: Collection[str],
     ) -> None:
         self._report, services = report, set(map(get_service_name, names))
         self._services = services
         # Their long lists of blockers stay unresolved.
-        differing = (raw for raw in report.encoded_obligations if bytes(raw) not in shared)
-        found = {item.id: item for item in map(_DECODER.decode, differing)}
+        found = {item.id: item for item in differing}
         ids = [name for name in reblocked_ids if name in report.blocker_set_ids]
         found |= {n: self._find_obligation(n) for n in ids if get_service_name(n) in services}
         found = dict(sorted(found.items()))
@@ -129,11 +146,13 @@ class _Differences:
 
     def iter_new_issues(self, known: set[BlockerReport]) -> Iterator[Issue]:
         """List a blocker only once for all obligations that cannot affect its attribution."""
-        excluded, seen = set(known), set[str]()
+        excluded, seen, lists = set(known), set[str](), dict[object, list[BlockerReport]]()
         for item in self.obligations:
             yield from _iter_own_issues(item)
             if item.findings or get_service_name(get_operation_name(item.id)) in self._services:
-                blockers = [b for b in self._list_blockers(item, set()) if b not in known]
+                if (key := self._report.blocker_set_ids.get(item.id, item.id)) not in lists:
+                    lists[key] = [b for b in self._list_blockers(item, set()) if b not in known]
+                blockers = lists[key]
             else:
                 blockers = [b for b in self._list_blockers(item, seen) if b not in excluded]
                 excluded.update(blockers)
@@ -169,7 +188,8 @@ def _iter_own_issues(obligation: ObligationReport) -> Iterator[Issue]:
 
 
 def _iter_blocker_issues(blocker: BlockerReport, obligation: ObligationReport) -> Iterator[Issue]:
-    issue = Issue(blocker.goal, obligation, check_digest=blocker.check_digest)
-    yield from (issue._replace(key=key) for key in (*blocker.findings, *blocker.accepted_findings))
+    goal, digest = blocker.goal, blocker.check_digest
+    for key in (*blocker.findings, *blocker.accepted_findings):
+        yield Issue(goal, obligation, key, check_digest=digest)
     if blocker.cause is not None:
-        yield issue._replace(cause=blocker.cause)
+        yield Issue(goal, obligation, cause=blocker.cause, check_digest=digest)

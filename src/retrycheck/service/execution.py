@@ -199,7 +199,7 @@ class RunExecution:
     async def rewind_planner(self, planners: PlannerPool) -> None:
         # The next submission of a published model is an edit of this run, and not of its base.
         if self._planner is not None and not self._is_base():
-            await planners.supply.rewind_planner(self._planner, self.lease.manifest)
+            await planners.follower.rewind_planner(self._planner, self.lease.manifest)
 
     def _is_base(self) -> bool:
         details = self.lease.details
@@ -281,7 +281,9 @@ class RunExecution:
         lease, restart, wait_start_time = self.lease, self._restart_attempt, time.monotonic()
         end_time = self._deadline_start_time + lease.deadline_seconds + self._free_wait_seconds
         call = PlannerCall(
-            lease.manifest, self.size, lease.submitter, end_time, restart, self._is_wide
+            *(lease.manifest, self.size, lease.submitter, end_time, restart),
+            is_wide=self._is_wide,
+            is_base=self._is_base(),
         )
         is_isolated = self._is_isolated() or self._overrun_count > 0
         may_fork = self._may_use_memos()

@@ -14,7 +14,8 @@ import time
 from collections.abc import AsyncIterator
 
 from retrycheck.service.planner.backend import PlannerBackend
-from retrycheck.service.planner.sizes import is_cold, is_edit_of
+from retrycheck.service.planner.following import BaseFollower
+from retrycheck.service.planner.sizes import count_new_pages, is_cold, is_edit_of
 from retrycheck.service.planner.slots import LONG_RUN_FACTOR, Assignment, PlannerCall, Slot
 from retrycheck.service.planner.supply import PlannerSupply
 from retrycheck.service.planner.wide_runs import WideRuns
@@ -42,6 +43,7 @@ class PlannerPool:
         # Long runs leave one of the isolation slots to the others.
         self._long_isolation_slots = asyncio.Semaphore(planner_count)
         self._tasks = TaskSet()
+        self.follower = BaseFollower(self.supply, self._tasks)
 
     async def start(self) -> None:
         await self.supply.start()
@@ -132,7 +134,7 @@ class PlannerPool:
             if self._count_planning_slots() >= self.planner_count:
                 free = [slot for slot in free if slot.planning or slot.is_computing]
             if free and not future.done():
-                # Planners take turns, so that none falls far behind the main branch.
+                # Those with an equally close base take turns.
                 slot = min(
                     free,
                     key=lambda s: (
@@ -140,6 +142,7 @@ class PlannerPool:
                         s.has_large_run,
                         len(s.assignments),
                         call.size > 0 and not is_edit_of(call.manifest, s.last_manifest),
+                        call.size and count_new_pages(call.manifest, s.base_manifest),
                         s.last_turn,
                     ),
                 )

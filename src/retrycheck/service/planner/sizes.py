@@ -43,6 +43,10 @@ def is_cold(loaded_size: int, size: int) -> bool:
 
 
 def is_edit_of(manifest: bytes, base_manifest: bytes) -> bool:
-    pages = split_digests(manifest)
-    shared_count = len(set(pages).intersection(split_digests(base_manifest)))
-    return shared_count >= _MIN_SHARED_FRACTION * len(pages)
+    page_count = len(manifest) // DIGEST_BYTES
+    shared_count = page_count - count_new_pages(manifest, base_manifest)
+    return shared_count >= _MIN_SHARED_FRACTION * page_count
+
+
+def count_new_pages(manifest: bytes, base_manifest: bytes) -> int:
+    return len(set(split_digests(manifest)).difference(split_digests(base_manifest)))

@@ -29,6 +29,7 @@ class PlannerCall(NamedTuple):
     """`submitter` is `None` for the service's own calls. A run's deadline ends by `end_time`.
 
     `restart` makes a run leave its planner and ask for another, with its argument as `is_wide`.
+    Later runs are likely to be edits of a model that `is_base`.
     """
 
     manifest: bytes
@@ -37,6 +38,7 @@ class PlannerCall(NamedTuple):
     end_time: float = math.inf
     restart: Callable[[bool], None] | None = None
     is_wide: bool = False
+    is_base: bool = False
 
 
 @dataclass(eq=False)
@@ -45,6 +47,7 @@ class Slot:
 
     `warm_size` is that of the largest whose results it holds. Both are 0 for small models.
     `planned_seconds` includes those of its ancestors, and stands for what it has memoized.
+    `base_manifest` is that of its last base, which it began to load at `base_time`.
     """
 
     planner: Planner
@@ -55,6 +58,8 @@ class Slot:
     last_turn: int = 0
     last_manifest: bytes = b""
     planned_seconds: float = 0.0
+    base_manifest: bytes = b""
+    base_time: float = 0.0
 
     def __post_init__(self) -> None:
         self.planner.get_limits = self.compute_limits
@@ -143,6 +148,8 @@ class Assignment:
 
     def record_results(self) -> None:
         """Record that the planner holds the results of the model."""
+        if self.call.is_base and self.call.size:
+            self.slot.base_manifest, self.slot.base_time = self.call.manifest, self.start_time
         if is_cold(self.slot.warm_size, self.call.size):
             self.slot.warm_size = self.call.size
             self.slot.warm_memory_bytes = self.planner.get_memory_bytes()

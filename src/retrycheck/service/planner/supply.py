@@ -21,10 +21,10 @@ from retrycheck.cluster.processes import RestartBackoff
 from retrycheck.memory import measure_free_bytes, measure_free_fraction
 from retrycheck.service.planner.backend import PlannerBackend
 from retrycheck.service.planner.channel import CallError
-from retrycheck.service.planner.handle import Planner, start_planner
+from retrycheck.service.planner.handle import start_planner
 from retrycheck.service.planner.limits import compute_stall_limit
 from retrycheck.service.planner.messages import PreloadModel
-from retrycheck.service.planner.sizes import is_cold, is_edit_of
+from retrycheck.service.planner.sizes import is_cold
 from retrycheck.service.planner.slots import Assignment, PlannerCall, Slot
 from retrycheck.service.process_monitor import WATCH_INTERVAL_SECONDS
 from retrycheck.service.storage.runs import StoredModel
@@ -119,17 +119,6 @@ class PlannerSupply:
         slots = filter(None, (*self.slots, self.template))
         return all(is_cold(slot.warm_size, size) for slot in slots)
 
-    async def rewind_planner(self, planner: Planner, manifest: bytes) -> None:
-        """If `planner` is idle after a run of `manifest`, load the base, which the next one shares.
-
-        A run otherwise first undoes the previous edit, and may have to wait for a collection.
-        """
-        slot = next((each for each in self.slots if each.planner is planner), None)
-        if not (slot and slot.warm_size and (base := self.base)) or slot.assignments:
-            return
-        if manifest != base.manifest and is_edit_of(manifest, base.manifest):
-            await self._preload_model(slot, base, slot.warm_size)
-
     async def maintain_planners(
         self, model: StoredModel | None, size: int = 0, needs_snapshot: bool = False
     ) -> None:
@@ -144,7 +133,7 @@ class PlannerSupply:
             slot = min(self.slots, key=lambda each: len(each.assignments))
             if needs_snapshot and not await slot.planner.has_snapshot(_build_preload(model)):
                 return
-            await self._preload_model(slot, model, size)
+            await self.preload_model(slot, model, size)
         if self.template and not self.template.planner.is_alive:
             self._replace_template(None, None)
         source = max(self.slots, key=lambda slot: slot.warm_size, default=None)
@@ -167,8 +156,9 @@ class PlannerSupply:
             and measure_free_fraction() >= _MIN_FREE_FRACTION_TO_GROW
         )
 
-    async def _preload_model(self, slot: Slot, model: StoredModel, size: int) -> bool:
-        call = PlannerCall(model.manifest, size)
+    async def preload_model(self, slot: Slot, model: StoredModel, size: int) -> bool:
+        """Return `False` if the planner of `slot` has failed."""
+        call = PlannerCall(model.manifest, size, is_base=True)
         with contextlib.closing(Assignment(slot, call, self._report_free)) as assignment:
             try:
                 await self._supervise_preload(slot, model, size)
@@ -219,7 +209,7 @@ class PlannerSupply:
         successor = await _fork_slot(source) if source and not is_bloated else None
         successor = successor or await self.create_slot(may_fork=not is_bloated)
         try:
-            if successor and await self._preload_model(successor, model, size):
+            if successor and await self.preload_model(successor, model, size):
                 self._replace_template(successor, model)
                 successor = None
         finally:
@@ -232,7 +222,9 @@ class PlannerSupply:
         # Each planner would otherwise plan the same wide change, or keep the old template's memory.
         is_outdated = self.template is not template and (is_bloated or is_wide)
         for slot in list(self.slots) if is_outdated else ():
-            await self._replace_slot(slot)
+            is_current = slot.base_time > start_time or slot.base_manifest == model.manifest
+            if is_bloated or not is_current:
+                await self._replace_slot(slot)
 
     def _replace_template(self, successor: Slot | None, base: StoredModel | None) -> None:
         if self.template:

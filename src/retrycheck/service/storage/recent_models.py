@@ -2,14 +2,14 @@
 
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.storage.runs import RunDetails, StoredModel, decode_details, decode_options
-from retrycheck.service.storage.transactions import Transaction
+from retrycheck.service.storage.transactions import Row, Transaction
 
 _RECENT_RUN_COUNT = 10
 _IS_HARMLESS = "state = 'finished' AND crash_count = 0 AND interruption_count <= 1"
 
 
 def find_recent_model(transaction: Transaction) -> StoredModel | None:
-    """Return the base of the largest recent runs, or one of them, unless it crashed a planner.
+    """Return the newest base of the largest recent runs, or one of them, unless it crashed.
 
     A base counts once two runs have named it, since that of an entry of a merge queue is the entry
     before it. A publication and a run without a base count as bases themselves.
@@ -29,10 +29,14 @@ def find_recent_model(transaction: Transaction) -> StoredModel | None:
             run_ids.append(details.base)
         else:
             base_ids.append(details.base)
-    for run_id in (*run_ids, *base_ids[-1:], *(row[0] for row in rows)):
-        for manifest, options in transaction.query(
-            f"SELECT manifest, options FROM runs WHERE id = ? AND {_IS_HARMLESS}", run_id
-        ):
+    for group in (run_ids, base_ids[-1:], *([row[0]] for row in rows)):
+        for manifest, options in _read_newest_models(transaction, group):
             if 2 * len(manifest) >= largest_size:
                 return StoredModel(manifest, decode_options(options) or RunOptions())
     return None
+
+
+def _read_newest_models(transaction: Transaction, run_ids: list[str]) -> list[Row]:
+    """Edits of an earlier base can finish after a later one."""
+    query = f"SELECT manifest, options FROM runs WHERE {_IS_HARMLESS} AND id IN {{keys}}"
+    return transaction.query_keys(f"{query} ORDER BY submitted_at DESC", run_ids)
