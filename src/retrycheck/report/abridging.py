@@ -8,7 +8,7 @@ import msgspec
 _Rules = Mapping[str, "_Rules | None"]
 
 _FINDING: _Rules = {"steps": None, "step_signatures": None}
-_OBLIGATION: _Rules = {"assuming_steps": None, "findings": _FINDING}
+_OBLIGATION: _Rules = {"assuming_steps": None, "assuming_step_counts": None, "findings": _FINDING}
 _OPERATION: _Rules = dict.fromkeys(
     ("field_uses", "step_signatures", "result_members", "opted_out_steps", "send_conditions")
 )

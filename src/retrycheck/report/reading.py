@@ -5,7 +5,7 @@ import re
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator
 from fnmatch import fnmatchcase
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import TypeVar
 
 import msgspec
@@ -24,8 +24,8 @@ from retrycheck.schema.findings import (
     BLOCKER_SET_KEY,
     AcceptEntry,
     BlockerReport,
-    ExposedSteps,
     FindingReport,
+    FindingStep,
     RootCause,
 )
 from retrycheck.schema.identity_memo import memoize_by_identity
@@ -49,7 +49,12 @@ from retrycheck.schema.traces import Semantics
 _Decoded = TypeVar("_Decoded")
 _ROLLOUT_LINE = re.compile(START_OF_ROLLOUT + rb".*(?=,\n)")
 _MAX_MEMOIZED_ID_COUNT = 100_000
+# The reports of a tangled model share about a thousand, with megabytes of JSON.
+_DECODED_BLOCKER_COUNT = 20_000
 _SERVICE_DECLARATIONS = ("request", "table")
+
+# `ExposedSteps`, with each list of steps for `decode_steps`.
+EncodedInputs = dict[str, dict[str, msgspec.Raw]]
 
 
 class SelectionError(InvalidReportError, ValueError):
@@ -64,12 +69,12 @@ class _Outline(ReportHeader, frozen=True, kw_only=True):
     assumptions: tuple[AssumptionSummary, ...] = ()
     unmatched_acceptances: tuple[AcceptEntry, ...] = ()
     unreachable_steps: tuple[UnreachableStep, ...] = ()
-    exposed_steps: ExposedSteps = {}
-    exempt_steps: ExposedSteps = {}
-    unchecked_steps: ExposedSteps = {}
+    exposed_steps: EncodedInputs = {}
+    exempt_steps: EncodedInputs = {}
+    unchecked_steps: EncodedInputs = {}
     rollout: Rollout | None = None
-    root_causes: tuple[RootCause, ...] = ()
-    shared_blockers: dict[str, BlockerReport] = {}
+    root_causes: msgspec.Raw = msgspec.Raw(b"[]")
+    shared_blockers: msgspec.Raw = msgspec.Raw(b"{}")
     blocker_sets: dict[str, tuple[str, ...]] = {}
     blocker_set_ids: dict[str, tuple[str]] = {}
 
@@ -85,10 +90,20 @@ class _BlockerResolver:
     """Gives all obligations that cite one set the same tuple of blockers."""
 
     def __init__(self, report: Report | _Outline) -> None:
-        self._blockers, self._sets = report.shared_blockers, report.blocker_sets
-        self._set_ids = report.blocker_set_ids
+        self._report, self._sets, self._set_ids = (
+            report,
+            report.blocker_sets,
+            report.blocker_set_ids,
+        )
         self._lists: dict[str, tuple[BlockerReport, ...]] = {}
         self._members: dict[str, set[str]] = {}
+
+    @cached_property
+    def blockers(self) -> dict[str, BlockerReport]:
+        if not isinstance(shared := self._report.shared_blockers, msgspec.Raw):
+            return shared
+        encoded = _decode_json(shared, dict[str, msgspec.Raw])
+        return dict(zip(encoded, map(_decode_blocker, map(bytes, encoded.values())), strict=True))
 
     def resolve_blockers(self, obligation: ObligationReport) -> ObligationReport:
         if [blocker.findings for blocker in obligation.blockers[:1]] != [(BLOCKER_SET_KEY,)]:
@@ -100,14 +115,14 @@ class _BlockerResolver:
             (set_id,) = self._set_ids[obligation_id]
             if set_id not in self._lists:
                 keys = sorted(self._expand_keys(self._sets[set_id]), key=self._ranks.__getitem__)
-                self._lists[set_id] = tuple(map(self._blockers.__getitem__, keys))
+                self._lists[set_id] = tuple(map(self.blockers.__getitem__, keys))
         except KeyError as error:
             raise InvalidReportError(f"the report lacks the blockers {error}") from error
         return self._lists[set_id]
 
     @cached_property
     def _ranks(self) -> dict[str, int]:
-        keys = sorted(self._blockers, key=lambda key: (self._blockers[key].goal, key))
+        keys = sorted(self.blockers, key=lambda key: (self.blockers[key].goal, key))
         return {key: rank for rank, key in enumerate(keys)}
 
     def iter_further_blockers(self, obligation_id: str, seen: set[str]) -> Iterator[BlockerReport]:
@@ -118,16 +133,16 @@ class _BlockerResolver:
         for key in keys:
             if key not in seen:
                 seen.add(key)
-                keys += (blocker := self._blockers[key]).members
+                keys += (blocker := self.blockers[key]).members
                 yield from () if blocker.members else [blocker]
 
     def _expand_keys(self, keys: Iterable[str]) -> set[str]:
         """Replace each key whose blocker has `members` with those."""
         found = set(keys)
-        for key in [key for key in found if self._blockers[key].members]:
+        for key in [key for key in found if self.blockers[key].members]:
             if key not in self._members:
                 self._members[key] = set()
-                self._members[key] = self._expand_keys(self._blockers[key].members)
+                self._members[key] = self._expand_keys(self.blockers[key].members)
             found.remove(key)
             found |= self._members[key]
         return found
@@ -149,9 +164,8 @@ class LazyReport:
         self.exposed_steps = outline.exposed_steps
         self.exempt_steps = outline.exempt_steps
         self.unchecked_steps = outline.unchecked_steps
-        self.root_causes = outline.root_causes
+        self._encoded_root_causes = outline.root_causes
         self.blocker_set_ids = outline.blocker_set_ids
-        self.shared_blockers = outline.shared_blockers
         self.blocker_sets = outline.blocker_sets
         self._resolver = _BlockerResolver(outline)
         self.encoded_obligations = outline.obligations
@@ -163,6 +177,14 @@ class LazyReport:
         self._decoded_obligations = (
             {o.id: o for o in self.rollout.obligations} if self.rollout else {}
         )
+
+    @property
+    def shared_blockers(self) -> dict[str, BlockerReport]:
+        return self._resolver.blockers
+
+    @cached_property
+    def root_causes(self) -> tuple[RootCause, ...]:
+        return _decode_json(self._encoded_root_causes, tuple[RootCause, ...])
 
     @property
     def is_fault_report(self) -> bool:
@@ -293,6 +315,15 @@ def decode_report(content: bytes) -> Report:
     _check_format(report.format)
     obligations = map(_BlockerResolver(report).resolve_blockers, report.obligations)
     return replace(report, obligations=tuple(obligations))
+
+
+def decode_steps(encoded: msgspec.Raw) -> tuple[FindingStep, ...]:
+    return _decode_json(encoded, tuple[FindingStep, ...])
+
+
+@lru_cache(_DECODED_BLOCKER_COUNT)
+def _decode_blocker(content: bytes) -> BlockerReport:
+    return _decode_json(content, BlockerReport)
 
 
 def prepare_decoders() -> None:

@@ -263,7 +263,7 @@ def _create_section(
 
 def _remove_steps(obligation: ObligationReport) -> ObligationReport:
     findings = tuple(replace(item, steps=(), step_signatures=()) for item in obligation.findings)
-    return replace(obligation, findings=findings, assuming_steps=None)
+    return replace(obligation, findings=findings, assuming_steps=None, assuming_step_counts=())
 
 
 def _abridge_blockers(obligation: ObligationReport) -> ObligationReport:

@@ -54,6 +54,7 @@ class DefinitionFinder:
         self._protections, self._relations = ProtectionFinder(operation), RelationFinder(operation)
         self._service = get_service_name(operation.name)
         self._flow, self._paths = DataFlow(operation), map_step_paths(operation)
+        self._writes = [s for s in iter_written_steps(self._flow.steps) if isinstance(s, Write)]
         self._parts: list[list[NamedDigest]] = []
         self._branches: dict[int, set[NamedDigest]] = {}
         resolver = ReferenceResolver(operation)
@@ -62,6 +63,9 @@ class DefinitionFinder:
             if isinstance(step, If):
                 self._branches[step.index] = {describe_condition(step, i, resolver) for i in (0, 1)}
             resolver.define_bindings(step)
+        # Each step of a wide handler repeats those of most others.
+        self._dependency_digests: dict[int, list[NamedDigest]] = {}
+        self._write_digests: dict[tuple[int, bool], list[NamedDigest]] = {}
 
     def list_all_digests(self, step: Step) -> tuple[NamedDigest, ...]:
         """Describe `step` with its protections, its guards, and its handlers of faults."""
@@ -119,29 +123,39 @@ class DefinitionFinder:
         yield _count_expressions(step)
         yield from (conditions := self._paths[step.index].conditions)
         for other in self._flow.list_dependencies(step):
-            if not isinstance(other, If):
-                yield from self._parts[other.index]
-                for handler in self._relations.iter_handler_digests(other):
-                    yield join_digests([self._parts[other.index][0], handler])
-                for each in self._protections.collect_protections(other):
-                    protection = each.named or NamedDigest(each.digest)
-                    yield join_digests([self._parts[other.index][0], protection])
-            elif self._branches[other.index].isdisjoint(conditions):
-                # It has a nested exit, or rolls `step` back.
-                path = self._paths[other.index].conditions
-                yield join_digests([*self._parts[other.index], *path])
+            # An `if` that is not on the path has a nested exit, or rolls `step` back.
+            if not isinstance(other, If) or self._branches[other.index].isdisjoint(conditions):
+                if (index := other.index) not in self._dependency_digests:
+                    self._dependency_digests[index] = list(self._iter_dependency_digests(other))
+                yield from self._dependency_digests[other.index]
+
+    def _iter_dependency_digests(self, step: Step) -> Iterator[NamedDigest]:
+        parts = self._parts[step.index]
+        if isinstance(step, If):
+            yield join_digests([*parts, *self._paths[step.index].conditions])
+            return
+        yield from parts
+        for handler in self._relations.iter_handler_digests(step):
+            yield join_digests([parts[0], handler])
+        for each in self._protections.collect_protections(step):
+            yield join_digests([parts[0], each.named or NamedDigest(each.digest)])
 
     def iter_write_digests(
         self, tables: Collection[str], ignored_indexes: Collection[int], can_gain_columns: bool
     ) -> Iterator[NamedDigest]:
         """Yield the digests of each write to `tables`, with the conditions under which it runs."""
-        input_key = get_input_key(self._service, self._operation)
         for step in self._iter_writes(tables, ignored_indexes):
-            counts = [] if can_gain_columns else [_count_expressions(step)]
-            for part in (*self._parts[step.index], *counts):
-                named = join_digests([part, *self._paths[step.index].conditions])
-                references = tuple((key or input_key, name) for key, name in named.references)
-                yield NamedDigest(named.digest, references)
+            if (key := (step.index, can_gain_columns)) not in self._write_digests:
+                self._write_digests[key] = list(self._describe_write(step, can_gain_columns))
+            yield from self._write_digests[key]
+
+    def _describe_write(self, step: Step, can_gain_columns: bool) -> Iterator[NamedDigest]:
+        input_key = get_input_key(self._service, self._operation)
+        counts = [] if can_gain_columns else [_count_expressions(step)]
+        for part in (*self._parts[step.index], *counts):
+            named = join_digests([part, *self._paths[step.index].conditions])
+            references = tuple((key or input_key, name) for key, name in named.references)
+            yield NamedDigest(named.digest, references)
 
     def iter_kept_guards(
         self, step: Step, ignored_indexes: Collection[int]
@@ -172,8 +186,7 @@ class DefinitionFinder:
     def _iter_writes(
         self, tables: Collection[str], ignored_indexes: Collection[int]
     ) -> Iterator[Step]:
-        steps = (s for s in iter_written_steps(self._flow.steps) if s.index not in ignored_indexes)
-        return (step for step in steps if isinstance(step, Write) and step.table in tables)
+        return (s for s in self._writes if s.table in tables and s.index not in ignored_indexes)
 
     def iter_exit_digests(self) -> Iterator[NamedDigest]:
         """Yield a digest of each `fail` and each rejection, which can excuse the lack of work."""

@@ -122,7 +122,7 @@ class FindingReport(Record, frozen=True):
         return "disproven" if self.semantics == "must" else "unknown"
 
 
-class BlockerReport(Record, frozen=True, omit_defaults=True):
+class BlockerReport(Record, frozen=True, omit_defaults=True, cache_hash=True):
     """A check of another goal that is not proven, and on which an obligation depends.
 
     `findings` holds those that no `accept` covers, and `accepted_findings` the others. `cause` is

@@ -77,6 +77,7 @@ class ObligationReport(Record, frozen=True, omit_defaults=True):
     - `check_digest`: identifies the input of that check, and is empty for a proof
     - `named_digest`: `check_digest` in a form to which a comparison can apply its renames
     - `assuming_steps`: the steps that rest on values which a failed dependency puts in doubt
+    - `assuming_step_counts`: how often each of those digests counts. If it is empty, each does once
     - `intent`: set for the obligation of an external or a flow
     - `edits`: those that the reason advises
     - `blocked_step`: the own step that an unknown is about, such as the first on a hazard's target
@@ -106,6 +107,7 @@ class ObligationReport(Record, frozen=True, omit_defaults=True):
     check_digest: str = ""
     named_digest: NamedDigest | None = None
     assuming_steps: tuple[NamedDigest, ...] | None = None
+    assuming_step_counts: tuple[int, ...] = ()
     intent: IntentSummary | None = None
     edits: tuple[Edit, ...] = ()
     blocked_step: StepReference | None = None

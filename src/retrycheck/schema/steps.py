@@ -7,7 +7,7 @@ from retrycheck.schema.values import Record
 Reference = tuple[str, str]
 
 
-class NamedDigest(Record, frozen=True, array_like=True):
+class NamedDigest(Record, frozen=True, array_like=True, cache_hash=True):
     """A digest of expressions without their identifiers, and the `references` that they read."""
 
     digest: str

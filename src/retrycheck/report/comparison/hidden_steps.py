@@ -12,14 +12,16 @@ reported only if it loses a protection, starts to increment, or gets a weaker gu
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
+from itertools import chain, repeat
 
 from msgspec.structs import replace
 
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.comparison.step_pairs import iter_possible_pairs
-from retrycheck.report.reading import LazyReport, get_operation_name
-from retrycheck.schema.findings import ExposedSteps, FindingReport, FindingStep
+from retrycheck.report.reading import EncodedInputs, LazyReport, decode_steps, get_operation_name
+from retrycheck.schema.findings import FindingReport, FindingStep
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport
@@ -69,13 +71,21 @@ def iter_new_assumptions(
 ) -> Iterator[str]:
     """Yield a phrase if a new or edited step rests on a dependency that is known to fail."""
     if base.assuming_steps is not None and base.check_digest != current.check_digest:
-        old_name = get_operation_name(base.id)
-        known = Counter(renames.rename_references(old_name, step) for step in base.assuming_steps)
-        if Counter(current.assuming_steps or ()) - known:
+        rename_digest = partial(renames.rename_references, get_operation_name(base.id))
+        known = _count_digests(map(rename_digest, base.assuming_steps), base.assuming_step_counts)
+        if _count_digests(current.assuming_steps or (), current.assuming_step_counts) - known:
             yield (
                 "a new or edited step relies on a dependency that is not proven, so the check "
                 "cannot show a bug that this causes"
             )
+
+
+def _count_digests(digests: Iterable[NamedDigest], counts: Iterable[int]) -> Counter[NamedDigest]:
+    """A digest beyond the end of `counts` counts once. Renames can make two digests equal."""
+    totals = Counter[NamedDigest]()
+    for digest, count in zip(digests, chain(counts, repeat(1)), strict=False):
+        totals[digest] += count
+    return totals
 
 
 def iter_exposed_work(
@@ -135,13 +145,18 @@ def _has_open_check(report: LazyReport, name: str) -> bool:
 
 
 def _iter_reached_steps(
-    old_inputs: ExposedSteps, inputs: ExposedSteps, renames: Renames
+    old_inputs: EncodedInputs, inputs: EncodedInputs, renames: Renames
 ) -> Iterator[tuple[str, str, Location]]:
     old_inputs = {renames.new_keys.get(key, key): each for key, each in old_inputs.items()}
     for key, receivers in inputs.items():
-        for name, steps in receivers.items():
+        for name, encoded in receivers.items():
             old_name = renames.operations.get(name, name)
-            old_steps = old_inputs.get(key, {}).get(old_name, ())
+            old_encoded = old_inputs.get(key, {}).get(old_name)
+            # Each step covers itself, unless a rename applies to it.
+            if old_encoded == encoded and name not in renames.new:
+                continue
+            old_steps = () if old_encoded is None else decode_steps(old_encoded)
+            steps = decode_steps(encoded)
             if name in renames.new:
                 old_steps = tuple(_rename_step(old_name, step, renames) for step in old_steps)
             # The only step on a target may change its values.
@@ -170,8 +185,8 @@ def iter_opted_out_steps(renames: Renames, name: str) -> Iterator[str]:
 def has_new_hazard_step(base: LazyReport, report: LazyReport, renames: Renames, name: str) -> bool:
     """Return whether a new or edited step of `name` takes part in a fault between operations."""
     old_name = renames.operations.get(name, "")
-    old_digests = _count_hazard_digests(base, old_name).elements() if old_name else ()
-    known = Counter(renames.rename_references(old_name, digest) for digest in old_digests)
+    old = _count_hazard_digests(base, old_name) if old_name else Counter()
+    known = _count_digests(map(partial(renames.rename_references, old_name), old), old.values())
     return bool(_count_hazard_digests(report, name) - known)
 
 
@@ -266,9 +281,12 @@ def _rename_step(old_name: str, step: FindingStep, renames: Renames) -> FindingS
 
 
 def _covers_step(old: FindingStep, step: FindingStep) -> bool:
+    return _collect_required(old) <= _collect_protections(step)
+
+
+def _collect_required(old: FindingStep) -> frozenset[NamedDigest]:
     """The cited step violates already, so only its `definitions` must stay."""
-    required = frozenset(old.definitions) if old.is_cited else _collect_protections(old)
-    return required <= _collect_protections(step)
+    return frozenset(old.definitions) if old.is_cited else _collect_protections(old)
 
 
 def _collect_protections(step: FindingStep) -> frozenset[NamedDigest]:
@@ -293,19 +311,23 @@ def _list_uncovered_steps(
     old_steps: Sequence[FindingStep], steps: Sequence[FindingStep]
 ) -> list[FindingStep]:
     """Return the `steps` that a maximum matching with `old_steps` leaves over."""
-    partners: dict[int, FindingStep] = {}
+    partners: dict[int, int] = {}
+    required, protections = (
+        list(map(_collect_required, old_steps)),
+        list(map(_collect_protections, steps)),
+    )
 
-    def match_step(step: FindingStep, visited: set[int]) -> bool:
-        candidates = [index for index, old in enumerate(old_steps) if _covers_step(old, step)]
+    def match_step(position: int, visited: set[int]) -> bool:
+        candidates = [i for i, digests in enumerate(required) if digests <= protections[position]]
         for index in sorted(candidates, key=partners.__contains__):
             if index not in visited:
                 visited.add(index)
                 if index not in partners or match_step(partners[index], visited):
-                    partners[index] = step
+                    partners[index] = position
                     return True
         return False
 
     # The unchanged steps go first, so that the edited ones are left over.
     known = set(map(_collect_protections, old_steps))
-    ordered_steps = sorted(steps, key=lambda step: _collect_protections(step) not in known)
-    return [step for step in ordered_steps if not match_step(step, set())]
+    positions = sorted(range(len(steps)), key=lambda position: protections[position] not in known)
+    return [steps[position] for position in positions if not match_step(position, set())]

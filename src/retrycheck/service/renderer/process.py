@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import itertools
 import os
 import signal
 import socket
@@ -30,7 +31,7 @@ from retrycheck.service.renderer.summaries import summarize_pages
 from retrycheck.service.report_cache import Chunk, ReportCache
 
 # The outlines are many long-lived objects, which frequent collections would only rescan.
-_COLLECTION_THRESHOLD = 100_000
+_CALLS_PER_FULL_COLLECTION = 200
 # A call passes through several iterations of the event loop, and `sleep(0)` allows only one.
 _PAUSE_SECONDS = 0.001
 _REQUEST_DECODER = msgspec.msgpack.Decoder(RendererRequest)
@@ -52,8 +53,17 @@ class _ServerChunks:
 async def _serve_server(server_socket: socket.socket) -> None:
     channel = await open_channel(server_socket)
     reports = ReportCache(_ServerChunks(channel))
+    call_numbers = itertools.count(1)
 
     async def handle_request(request: RendererRequest) -> Rendering | None:
+        """Collect the garbage of a call after its reply, which saves a fifth of its time."""
+        try:
+            return await answer_request(request)
+        finally:
+            generation = 1 if next(call_numbers) % _CALLS_PER_FULL_COLLECTION else 2
+            asyncio.get_running_loop().call_later(_PAUSE_SECONDS, gc.collect, generation)
+
+    async def answer_request(request: RendererRequest) -> Rendering | None:
         pages = await reports.read_pages(request.page_digests)
         if isinstance(request, PreloadReport):
             for page in pages:
@@ -77,6 +87,6 @@ if __name__ == "__main__":
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     set_parent_death_signal()
     configure_logging("renderer")
-    gc.set_threshold(_COLLECTION_THRESHOLD)
+    gc.disable()
     prepare_decoders()
     asyncio.run(_serve_server(socket.socket(fileno=int(sys.argv[1]))))
