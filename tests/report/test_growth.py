@@ -1,6 +1,8 @@
 """The work of the gate grows with the obligations plus the blockers, and not with their product."""
 
+import operator
 import random
+from itertools import product
 
 import pytest
 from msgspec.structs import replace
@@ -10,14 +12,18 @@ from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.report.comparison import issues
 from retrycheck.report.comparison.compare import compare_reports
+from retrycheck.report.comparison.hidden_steps import iter_new_assumptions
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.comparison.shared_issues import IssueComparer
+from retrycheck.report.obligations import _count_digests
 from retrycheck.report.reading import LazyReport
+from retrycheck.report.step_definitions import DefinitionFinder
 from retrycheck.schema.findings import CHAIN_KIND, BlockerReport
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.steps import NamedDigest
 from tests.support.busy_models import EDITS, load_releases
 from tests.support.call_counts import count_calls
+from tests.support.models import load_document
 from tests.support.runs import render_model
 
 CACHE = MemoryCache()
@@ -72,3 +78,40 @@ def test_comparison_by_goal_equals_that_of_whole_obligations():
             for member, items in vars(expected).items():
                 assert sorted(getattr(changes, member), key=repr) == sorted(items, key=repr)
         assert set(comparer.iter_resolved_issues()) == expected_resolved
+
+
+def list_dependent_digests(step_count):
+    """Each update depends on one read, and so on each other update."""
+    update = {"update": "accounts", "key": "input.id", "set": {"total": "row.total + 1"}}
+    steps = [{"if": f"account.total == {n}", "then": [update]} for n in range(step_count)]
+    book = {
+        "request": {"fields": {"id": "string"}, "identity": "id"},
+        "steps": [{"read": "accounts", "key": "input.id", "as": "account"}, *steps],
+    }
+    tables = {"accounts": {"key": "id", "columns": {"total": "int"}}}
+    document = {"services": {"ledger": {"tables": tables, "operations": {"book": book}}}}
+    service = load_document(document).model.services["ledger"]
+    finder = DefinitionFinder(service.operations["ledger.book"], service.tables, {})
+    return list(finder.iter_dependent_steps({"id"}, set()))
+
+
+def test_assuming_steps_grow_linearly_with_the_steps_of_a_handler():
+    small, large = (_count_digests(list_dependent_digests(count))[0] for count in (10, 40))
+    assert len(large) < 4.4 * len(small)
+
+
+def test_counts_of_assuming_steps_compare_as_their_repeats():
+    base, report = open_reports("value of each subscriber", 2)
+    renames, obligation = Renames(base, report), base.obligations["studio_0.tally/idempotency"]
+    digests = [NamedDigest("a"), NamedDigest("b", (("", "vote_id"),))]
+
+    def create_forms(counts, check_digest):
+        steps = tuple(item for item, n in zip(digests, counts, strict=True) for _ in range(n))
+        for items, numbers in ((steps, ()), _count_digests(steps)):
+            members = {"assuming_steps": items, "assuming_step_counts": numbers}
+            yield replace(obligation, check_digest=check_digest, **members)
+
+    for old_counts, counts in product(product(range(4), repeat=2), repeat=2):
+        for pair in product(create_forms(old_counts, "old"), create_forms(counts, "new")):
+            has_more = any(map(operator.gt, counts, old_counts))
+            assert any(iter_new_assumptions(*pair, renames)) == has_more

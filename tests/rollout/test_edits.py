@@ -4,6 +4,7 @@ Those named `blind_` were written from the user documents alone, and `aimed_` at
 """
 
 import asyncio
+import contextlib
 import json
 import time
 from pathlib import Path
@@ -11,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from retrycheck.pipeline.control import RunControl
+from retrycheck.pipeline.early_rollouts import EarlyRollout
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.rollouts import add_rollout, check_rollout
 from retrycheck.pipeline.run import Pipeline
@@ -120,6 +122,34 @@ def test_second_check_takes_every_result_from_the_cache():
     assert deployment.executor.tasks
     deployment.pipeline, deployment.executor = Pipeline(), InlineExecutor()
     assert (deployment.check_rollout(), deployment.executor.tasks) == (rollout, [])
+
+
+def test_checks_of_both_releases_start_while_the_edit_waits_and_run_once():
+    class GatedExecutor(InlineExecutor):
+        async def run_check(self, task_key, task):
+            started_keys.append(task_key)
+            await gate.wait()
+            return await super().run_check(task_key, task)
+
+    async def load_base():
+        return deployment.base
+
+    async def run_edit():
+        control = RunControl()
+        early = EarlyRollout(deployment.pipeline, deployment.cache, deployment.executor, control)
+        with contextlib.closing(early):
+            early.start(load_base, deployment.edit, OPTIONS)
+            while not started_keys:
+                await asyncio.sleep(0.01)
+            check = await early.take_check()
+            asyncio.get_running_loop().call_later(0.1, gate.set)
+            arguments = deployment.base, deployment.edit, OPTIONS, deployment.report
+            return await check_rollout(deployment.run_model, *arguments, check=check)
+
+    deployment, started_keys, gate = Deployment("inbox_key_changes"), [], asyncio.Event()
+    deployment.executor = GatedExecutor()
+    assert asyncio.run(run_edit()) == Deployment("inbox_key_changes").check_rollout()
+    assert len(started_keys) == len(set(started_keys))
 
 
 def test_edit_that_fails_alone_is_searched_too():

@@ -349,8 +349,7 @@ def test_idle_planners_follow_each_merge_while_the_template_pauses(deployment, t
     for _ in range(2):
         load_count = len(server.list_loads())
         assert_proven(client, client.submit_run(create_large_files()).id)
-        wait_until(lambda count=load_count: len(server.list_loads()) >= count + PLANNER_COUNT)
-        assert len({pid for pid, _ in server.list_loads()[load_count:]}) == PLANNER_COUNT
+        wait_until(lambda n=load_count: len(dict(server.list_loads()[n:])) == PLANNER_COUNT)
 
 
 def test_planner_that_has_grown_is_replaced_and_no_run_is_interrupted(sqlite_deployment):
@@ -518,7 +517,7 @@ def test_run_that_waits_for_checks_shares_its_planner_with_no_later_run(
         submit_and_wait_for_checks(client, create_large_files(), base=base_id)
         wait_until(lambda count=count: len(server.list_planners()) > count + 1)
     pids = [pid for pid, _ in server.list_loads()[load_count:]]
-    assert len(set(pids)) == len(pids) == PLANNER_COUNT + 1
+    assert len(set(pids)) == PLANNER_COUNT + 1
 
 
 def test_edits_of_a_second_large_model_go_to_the_planner_that_has_it(sqlite_deployment, tmp_path):

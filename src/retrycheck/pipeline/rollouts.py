@@ -27,9 +27,13 @@ async def check_rollout(
     options: RunOptions,
     report: RenderedReport,
     base_report: RenderedReport | None = None,
+    check: RolloutCheck | None = None,
 ) -> Rollout | None:
-    """`report` is that of `edit`. Without a complete `base_report`, the base runs if needed."""
-    check = RolloutCheck(base, edit, options)
+    """`report` is that of `edit`. Without a complete `base_report`, the base runs if needed.
+
+    `check` is the `RolloutCheck` of these models and `options`, if the caller has it already.
+    """
+    check = check or RolloutCheck(base, edit, options)
     if check.mixed is None:
         return check.build_rollout()
 

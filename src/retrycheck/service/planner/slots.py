@@ -47,7 +47,7 @@ class Slot:
 
     `warm_size` is that of the largest whose results it holds. Both are 0 for small models.
     `planned_seconds` includes those of its ancestors, and stands for what it has memoized.
-    `base_manifest` is that of its last base, which it began to load at `base_time`.
+    `base_manifest` is that of its last base, which may be the latest as of `base_time`.
     """
 
     planner: Planner
@@ -149,7 +149,9 @@ class Assignment:
     def record_results(self) -> None:
         """Record that the planner holds the results of the model."""
         if self.call.is_base and self.call.size:
-            self.slot.base_manifest, self.slot.base_time = self.call.manifest, self.start_time
+            # The model of a preload was chosen at its start, and a run counts only once it ends.
+            base_time = self.start_time if self.call.submitter is None else time.monotonic()
+            self.slot.base_manifest, self.slot.base_time = self.call.manifest, base_time
         if is_cold(self.slot.warm_size, self.call.size):
             self.slot.warm_size = self.call.size
             self.slot.warm_memory_bytes = self.planner.get_memory_bytes()
