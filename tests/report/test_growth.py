@@ -15,10 +15,12 @@ from retrycheck.report.comparison.compare import compare_reports
 from retrycheck.report.comparison.hidden_steps import iter_new_assumptions
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.comparison.shared_issues import IssueComparer
+from retrycheck.report.located_steps import NO_LOCATION
 from retrycheck.report.obligations import _count_digests
-from retrycheck.report.reading import LazyReport
+from retrycheck.report.reading import InvalidReportError, LazyReport
+from retrycheck.report.shared_definitions import expand_definitions, share_definitions
 from retrycheck.report.step_definitions import DefinitionFinder
-from retrycheck.schema.findings import CHAIN_KIND, BlockerReport
+from retrycheck.schema.findings import CHAIN_KIND, BlockerReport, FindingStep
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.steps import NamedDigest
 from tests.support.busy_models import EDITS, load_releases
@@ -80,8 +82,8 @@ def test_comparison_by_goal_equals_that_of_whole_obligations():
         assert set(comparer.iter_resolved_issues()) == expected_resolved
 
 
-def list_dependent_digests(step_count):
-    """Each update depends on one read, and so on each other update."""
+def create_wide_handler(step_count):
+    """Return its updates and its finder. Each depends on one read, and so on each other update."""
     update = {"update": "accounts", "key": "input.id", "set": {"total": "row.total + 1"}}
     steps = [{"if": f"account.total == {n}", "then": [update]} for n in range(step_count)]
     book = {
@@ -91,12 +93,29 @@ def list_dependent_digests(step_count):
     tables = {"accounts": {"key": "id", "columns": {"total": "int"}}}
     document = {"services": {"ledger": {"tables": tables, "operations": {"book": book}}}}
     service = load_document(document).model.services["ledger"]
-    finder = DefinitionFinder(service.operations["ledger.book"], service.tables, {})
-    return list(finder.iter_dependent_steps({"id"}, set()))
+    operation = service.operations["ledger.book"]
+    updates = [step.then_steps[0] for step in operation.steps[1:]]
+    return updates, DefinitionFinder(operation, service.tables, {})
+
+
+def test_shared_definitions_expand_to_the_original_ones_and_grow_linearly():
+    def count_stored_references(step_count):
+        updates, finder = create_wide_handler(step_count)
+        digests = list(map(finder.list_all_digests, updates))
+        steps = [FindingStep(NO_LOCATION, (), False, definitions=each) for each in digests]
+        shared = share_definitions(steps)
+        expanded = expand_definitions([*shared, *shared])
+        assert [set(step.definitions) for step in expanded] == list(map(set, digests)) * 2
+        with pytest.raises(InvalidReportError, match="earlier_definitions"):
+            expand_definitions(shared[1:])
+        return sum(len(digest.references) for step in shared for digest in step.definitions)
+
+    assert count_stored_references(40) < 4.4 * count_stored_references(10)
 
 
 def test_assuming_steps_grow_linearly_with_the_steps_of_a_handler():
-    small, large = (_count_digests(list_dependent_digests(count))[0] for count in (10, 40))
+    finders = (create_wide_handler(count)[1] for count in (10, 40))
+    small, large = (_count_digests(f.iter_dependent_steps({"id"}, set()))[0] for f in finders)
     assert len(large) < 4.4 * len(small)
 
 

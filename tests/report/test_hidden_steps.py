@@ -2,6 +2,7 @@
 
 import pytest
 
+from retrycheck.report import shared_definitions
 from tests.support.reports import compare_reports, get_exit_code, render_files
 
 TEXT = """
@@ -45,6 +46,13 @@ def render_steps(*steps, renames=(), edit=("", "")):
     for name in renames:
         text = text.replace(name, f"new_{name}")
     return render_files({"model.yaml": text.encode()})
+
+
+@pytest.fixture(autouse=True, params=["repeated", "shared"])
+def definition_layout(request, monkeypatch):
+    if request.param == "shared":
+        for name in ("_MIN_LIST_REFERENCE_COUNT", "_MIN_DIGEST_REFERENCE_COUNT"):
+            monkeypatch.setattr(shared_definitions, name, 0)
 
 
 def list_weakenings(base_json, report_json):

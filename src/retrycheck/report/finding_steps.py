@@ -35,6 +35,7 @@ from retrycheck.report.digests import compute_short_digest, erase_identifiers
 from retrycheck.report.located_steps import NO_LOCATION, EncodedStep, encode_step
 from retrycheck.report.protections import ProtectionFinder
 from retrycheck.report.references import get_input_key
+from retrycheck.report.shared_definitions import share_definitions
 from retrycheck.report.step_definitions import DefinitionFinder
 from retrycheck.report.step_relations import RelationFinder
 from retrycheck.report.step_signatures import list_signatures
@@ -114,8 +115,9 @@ class _FindingStepLister:
             iter_steps(operation.steps),
             lambda step: type(step) in kinds,
         )
-        steps = self._map_steps(finding, findings).items()
-        encoded = [encode_step(first.operation, first.index, step) for first, step in steps]
+        steps = self._map_steps(finding, findings)
+        pairs = zip(steps, share_definitions(list(steps.values())), strict=True)
+        encoded = [encode_step(first.operation, first.index, step) for first, step in pairs]
         return encoded, signatures and encode_once(signatures)
 
     def _map_steps(

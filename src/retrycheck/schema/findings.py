@@ -58,14 +58,15 @@ class AcceptEntry(Record, frozen=True):
         return is_of_kind and is_of_target and not self.is_expired
 
 
-class FindingStep(Record, frozen=True):
+class FindingStep(Record, frozen=True, omit_defaults=True):
     """A step that may have a finding's kind of violation on its target, or may cause that.
 
     `protections` holds digests of what may prevent that, such as its key and the conditions before
     it. `named_protections` adds the fields, columns and literals on which they rest. The finding's
     execution shows a violation of the step that `is_cited`. `index` is that of its signature.
     `definitions` covers all of the step and of what it depends on, or for a cited step only
-    what it must keep: its protections, and the writes to its guards.
+    what it must keep: its protections, and the writes to its guards. `earlier_definitions` adds
+    those of earlier steps of its list, by their distances from the end of these.
     """
 
     location: Location
@@ -74,6 +75,7 @@ class FindingStep(Record, frozen=True):
     named_protections: tuple[NamedDigest, ...] = ()
     index: int | None = None
     definitions: tuple[NamedDigest, ...] = ()
+    earlier_definitions: tuple[int, ...] = ()
 
 
 # By the declaration key of an input that a known duplicate reaches, the steps of each receiver.

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.comparison.step_pairs import iter_possible_pairs
 from retrycheck.report.reading import EncodedInputs, LazyReport, decode_steps, get_operation_name
+from retrycheck.report.shared_definitions import expand_definitions
 from retrycheck.schema.findings import FindingReport, FindingStep
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.locations import Location
@@ -51,13 +52,14 @@ def iter_hidden_steps(
                 f"{finding.target} replaces {old.target} and gets other values, so the known "
                 f"{finding.kind} may be another one"
             )
-        old_steps = [_rename_step(old_name, step, renames) for step in old.steps]
+        old_steps = _rename_steps(old_name, old.steps, renames)
+        new_steps = expand_definitions(finding.steps)
         if len(old_steps) == 1 and not (old.segments and old.segments[0].violation.step):
             # The finding cites no step, but only this one can have caused it.
             old_steps = [replace(old_steps[0], definitions=())]
-        steps = _list_uncovered_steps(old_steps, finding.steps) if len(finding.steps) > 1 else []
+        steps = _list_uncovered_steps(old_steps, new_steps) if len(new_steps) > 1 else []
         partners = _map_partners(old_name, old, finding, renames)
-        steps += _iter_exposed_steps(old_steps, finding.steps, partners)
+        steps += _iter_exposed_steps(old_steps, new_steps, partners)
         for location in dict.fromkeys(step.location for step in steps):
             yield (
                 f"the step at {location.file}:{location.line} is new, edited or less protected, "
@@ -155,10 +157,12 @@ def _iter_reached_steps(
             # Each step covers itself, unless a rename applies to it.
             if old_encoded == encoded and name not in renames.new:
                 continue
-            old_steps = () if old_encoded is None else decode_steps(old_encoded)
-            steps = decode_steps(encoded)
+            stored = () if old_encoded is None else decode_steps(old_encoded)
+            steps = expand_definitions(decode_steps(encoded))
             if name in renames.new:
-                old_steps = tuple(_rename_step(old_name, step, renames) for step in old_steps)
+                old_steps = _rename_steps(old_name, stored, renames)
+            else:
+                old_steps = expand_definitions(stored)
             # The only step on a target may change its values.
             values = tuple(digest for old in old_steps for digest in old.protections)
             relaxed = [replace(s, protections=values) if s.index is None else s for s in steps]
@@ -174,7 +178,7 @@ def iter_opted_out_steps(renames: Renames, name: str) -> Iterator[str]:
     if "idempotency" in old.opt_outs and (
         old.opted_out_steps is not None or old.shape != new.shape
     ):
-        old_steps = [_rename_step(old_name, step, renames) for step in old.opted_out_steps or ()]
+        old_steps = _rename_steps(old_name, old.opted_out_steps or (), renames)
         for step in _list_uncovered_steps(old_steps, new.opted_out_steps or ()):
             yield (
                 f"the step at {step.location.file}:{step.location.line} is new or less protected, "
@@ -270,6 +274,13 @@ def _map_partners(
     ):
         partners[step.index].append(old_step.index)
     return partners
+
+
+def _rename_steps(
+    old_name: str, steps: Iterable[FindingStep], renames: Renames
+) -> list[FindingStep]:
+    """Also expand their definitions, each of which is then renamed only once."""
+    return expand_definitions(_rename_step(old_name, step, renames) for step in steps)
 
 
 def _rename_step(old_name: str, step: FindingStep, renames: Renames) -> FindingStep:

@@ -12,6 +12,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from functools import cached_property
+from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -165,9 +166,10 @@ class Renames:
     def rename_references(self, old_operation: str, named: NamedDigest) -> NamedDigest:
         # While `map_fields` runs, the names that it has yet to return are missing.
         memo = {} if self._mapping_depth else self._references[old_operation]
-        if missing := [reference for reference in named.references if reference not in memo]:
+        if missing := list(filterfalse(memo.__contains__, named.references)):
             memo.update(self._iter_renamed_references(old_operation, missing))
-        return NamedDigest(named.digest, tuple([memo[reference] for reference in named.references]))
+        references = tuple(map(memo.__getitem__, named.references))
+        return named if references == named.references else NamedDigest(named.digest, references)
 
     def _iter_renamed_references(
         self, old_operation: str, references: list[_Reference]
