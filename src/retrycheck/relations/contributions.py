@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Mapping
 from typing import Any, NamedTuple
+from weakref import WeakKeyDictionary
 
 from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.republished_fields import Republication, list_relay_targets
@@ -42,6 +43,7 @@ class Contributions(NamedTuple):
 
 
 NO_CONTRIBUTIONS = Contributions._make({} for _ in Contributions._fields)
+_VALUES = WeakKeyDictionary[ServiceProfile, dict[tuple[str, Any], Any]]()
 
 
 def update_contributions(
@@ -53,7 +55,7 @@ def update_contributions(
     """
     updated: dict[str, dict[Any, dict[str, Any]]] = defaultdict(dict)
     for service, profiles in services.items():
-        before, after = (_collect_values(profile) if profile else {} for profile in profiles)
+        before, after = (_get_values(profile) if profile else {} for profile in profiles)
         for member, key in before.keys() | after.keys():
             value, entries = after.get((member, key)), updated[member]
             # Equality would confuse the literals `1` and `true`, but not their origins.
@@ -69,6 +71,12 @@ def update_contributions(
         for name in Contributions._fields
     }
     return Contributions(**members), {name: set(updated[name]) for name in members}
+
+
+def _get_values(profile: ServiceProfile) -> dict[tuple[str, Any], Any]:
+    if profile not in _VALUES:
+        _VALUES[profile] = _collect_values(profile)
+    return _VALUES[profile]
 
 
 def _collect_values(profile: ServiceProfile) -> dict[tuple[str, Any], Any]:

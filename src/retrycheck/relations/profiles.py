@@ -2,9 +2,11 @@
 
 import functools
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Hashable, Mapping
+from typing import Any, TypeVar, cast
 from weakref import WeakKeyDictionary
 
+import msgspec
 from msgspec.structs import replace
 
 from retrycheck.analysis.cell_accesses import AccessAnalysis
@@ -36,6 +38,10 @@ from retrycheck.slices.normalization import normalize_service
 from retrycheck.slices.slices import Callee
 
 _DATA_FLOWS = WeakKeyDictionary[Footprint, DataFlow]()
+# By the encoded input, what was computed from an operation's steps and its input alone.
+_OPERATION_MEMOS = WeakKeyDictionary[Footprint, dict[bytes, dict[Hashable, Any]]]()
+_MAX_INPUT_COUNT = 4
+_T = TypeVar("_T")
 
 
 class ServiceProfile:
@@ -73,7 +79,8 @@ class ServiceProfile:
         self._nullable_fields: dict[str, set[str]] = {}
         self._continuations: dict[str, tuple[str, ...]] = {}
         self._can_report: dict[str, bool] = {}
-        self._guards: dict[str, StepGuards] = {}
+        self._memos: dict[str, dict[Hashable, Any]] = {}
+        self._column_values: dict[tuple[str, str], tuple[Scalar, ...]] = {}
         self._declaration_digests: dict[str, bytes] = {}
 
     def get_normal_profile(self) -> "ServiceProfile":
@@ -92,7 +99,7 @@ class ServiceProfile:
     @functools.cached_property
     def forwarded_topics(self) -> dict[str, tuple[Republication, ...]]:
         return {
-            name: tuple(dict.fromkeys(iter_republications(operation, self.get_data_flow(name))))
+            name: self.get_operation_value(name, _list_republications)
             for name, operation in self.service.operations.items()
             if operation.topic and any(channel.is_topic for channel in self.footprints[name].sends)
         }
@@ -111,6 +118,22 @@ class ServiceProfile:
             )
             self._nullable_fields[name] = collect_nullable_fields(operation, tested)
         return self._nullable_fields[name]
+
+    def get_operation_value(self, name: str, compute: Callable[[Operation, DataFlow], _T]) -> _T:
+        """Share the result of `compute` with the other versions and forms of the service.
+
+        It may read only the `name`, `topic`, `poll`, `input` and `steps` of the operation.
+        """
+        operation = self.service.operations[name]
+        if (memo := self._memos.get(name)) is None:
+            versions = _OPERATION_MEMOS.setdefault(self.footprints[name], {})
+            if len(versions) > _MAX_INPUT_COUNT:
+                versions.clear()
+            key = msgspec.msgpack.encode(operation.input)
+            memo = self._memos[name] = versions.setdefault(key, {})
+        if compute not in memo:
+            memo[compute] = compute(operation, self.get_data_flow(name))
+        return cast(_T, memo[compute])
 
     def get_data_flow(self, name: str) -> DataFlow:
         footprint = self.footprints[name]
@@ -136,18 +159,19 @@ class ServiceProfile:
         return create_term(name, self.get_data_flow(name), self.service.tables, expression)
 
     def get_guards(self, name: str, step_index: int) -> frozenset[Guard]:
-        if name not in self._guards:
-            self._guards[name] = StepGuards(self.service.operations[name], self.get_data_flow(name))
-        return self._guards[name].get_guards(step_index)
+        return self.get_operation_value(name, StepGuards).get_guards(step_index)
 
     def list_column_values(self, table: str, column: str) -> tuple[Scalar, ...]:
         """Return the values that `column` can hold as a status, or none if it is no status."""
-        operations = (
-            operation
-            for name, operation in self.service.operations.items()
-            if table in self.footprints[name].accessed_tables
-        )
-        return list_column_values(operations, table, self.service.tables[table], column)
+        if (table, column) not in self._column_values:
+            operations = (
+                operation
+                for name, operation in self.service.operations.items()
+                if table in self.footprints[name].accessed_tables
+            )
+            values = list_column_values(operations, table, self.service.tables[table], column)
+            self._column_values[table, column] = values
+        return self._column_values[table, column]
 
     def can_report_cells(self, name: str) -> bool:
         """Tell whether a result of the operation `name` can report a cell that it read itself."""
@@ -221,3 +245,7 @@ class ServiceProfile:
             for step in self.footprints[operation.name].steps
             if isinstance(step, Call | Lookup) and step.key
         ]
+
+
+def _list_republications(operation: Operation, flow: DataFlow) -> tuple[Republication, ...]:
+    return tuple(dict.fromkeys(iter_republications(operation, flow)))

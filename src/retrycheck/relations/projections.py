@@ -7,9 +7,11 @@ from weakref import WeakKeyDictionary
 
 from msgspec.structs import asdict
 
-from retrycheck.model.linking.indexes import find_replaced_keys
+from retrycheck.model.linking.indexes import find_changed_keys, find_replaced_keys
 from retrycheck.relations.looked_up_keys import find_resolution
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.schema.identity_memo import memoize_by_identity
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import compute_digest
 
 # The name of a member of `Relations` and one of its keys, or a projection of a profile.
@@ -70,22 +72,28 @@ def find_projection_changes(
     """A subject has changed if it differs in the services or in their resolved forms."""
     changes = set[Subject]()
     for name in find_replaced_keys(old, new):
+        changes |= _find_service_changes(old.get(name), new.get(name))
         changes.add(("profiles", name))
-        profiles = old.get(name), new.get(name)
-        changes.update(_iter_differences(*profiles))
-        first, second = (find_resolution(profile) if profile else None for profile in profiles)
-        if first or second:
-            forms = (r.profile if r else p for r, p in zip((first, second), profiles, strict=True))
-            changes.update(_iter_differences(*forms))
-            names, other_names = (r.operations if r else frozenset() for r in (first, second))
-            for each in names ^ other_names:
-                changes.update([("steps", each), ("operation", name, each)])
+    return changes
+
+
+# The index, the planner and each form compare the same two versions.
+@memoize_by_identity(64)
+def _find_service_changes(old: ServiceProfile | None, new: ServiceProfile | None) -> set[Subject]:
+    changes = set(_iter_differences(old, new))
+    first, second = (find_resolution(profile) if profile else None for profile in (old, new))
+    if first or second:
+        forms = (r.profile if r else p for r, p in zip((first, second), (old, new), strict=True))
+        changes.update(_iter_differences(*forms))
+        names, other_names = (r.operations if r else frozenset() for r in (first, second))
+        for name in names ^ other_names:
+            changes.update([("steps", name), ("operation", get_service_name(name), name)])
     return changes
 
 
 def _iter_differences(old: ServiceProfile | None, new: ServiceProfile | None) -> Iterator[Subject]:
     before, after = (_get_projections(profile) if profile else {} for profile in (old, new))
-    return (key for key in {*before, *after} if before.get(key) != after.get(key))
+    return iter(find_changed_keys(before, after))
 
 
 def intern_subjects(

@@ -5,7 +5,8 @@ from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import DataFlow
-from retrycheck.analysis.footprints import Channel
+from retrycheck.analysis.footprints import Channel, get_input_channel, is_send
+from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Binding, Constant, Expression, Fresh, InputField
 from retrycheck.model.steps import Call, Delete, If, Insert, Publish, TableStatement, Update, Write
 from retrycheck.relations.profiles import ServiceProfile
@@ -29,7 +30,14 @@ class SendSummary(NamedTuple):
 
 
 def summarize_send(profile: ServiceProfile, name: str, send: Publish | Call) -> SendSummary:
-    flow, operation = profile.get_data_flow(name), profile.service.operations[name]
+    return profile.get_operation_value(name, _map_summaries)[send.index]
+
+
+def _map_summaries(operation: Operation, flow: DataFlow) -> dict[int, SendSummary]:
+    return {s.index: _compute_summary(operation, flow, s) for s in flow.steps if is_send(s)}
+
+
+def _compute_summary(operation: Operation, flow: DataFlow, send: Publish | Call) -> SendSummary:
     values = {field: flow.resolve_binding(value) for field, value in send.values.items()}
     is_single = flow.is_guarded(send) or not any(isinstance(v, Fresh) for v in values.values())
     keys = list(_iter_claimed_keys(flow, send))
@@ -42,7 +50,7 @@ def summarize_send(profile: ServiceProfile, name: str, send: Publish | Call) -> 
     )
     forwarded = ((f, value.name) for f, value in values.items() if isinstance(value, InputField))
     return SendSummary(
-        profile.footprints[name].input_channel,
+        get_input_channel(operation),
         frozenset((f, value) for f, value in values.items() if isinstance(value, Constant)),
         frozenset(single_keys),
         frozenset(forwarded if is_single and operation.poll is None else ()),

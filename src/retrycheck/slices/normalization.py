@@ -14,6 +14,7 @@ No step is added, moved or removed, so indexes and traces hold for the model as 
 
 import threading
 from collections.abc import Callable, Iterator, Mapping
+from weakref import WeakKeyDictionary
 
 import msgspec
 from cachetools import LRUCache, cached
@@ -66,17 +67,26 @@ _MAX_INTERNED_COUNT = 256
 # The value of each binding that every path has defined. The Boolean of a write maps to itself.
 # A result of `_format_flag` maps to the condition under which the binding has that literal.
 _Definitions = dict[str, Expression]
+# `None` stands for an operation that is in normal form.
+_NORMAL_FORMS = WeakKeyDictionary[Footprint, tuple[Poll | None, tuple[Step, ...]] | None]()
 
 
 def normalize_service(service: Service) -> Service:
     """The result keeps the `digest` of `service`, which determines it."""
-    operations = {
-        name: _normalize_operation(operation) for name, operation in service.operations.items()
-    }
+    operations = {name: _get_normal_operation(each) for name, each in service.operations.items()}
     is_unchanged = all(
         operations[name] is operation for name, operation in service.operations.items()
     )
     return service if is_unchanged else replace(service, operations=operations)
+
+
+def _get_normal_operation(operation: Operation) -> Operation:
+    """An edit compiles all operations of its service again, but most keep their footprint."""
+    if (footprint := compute_footprint(operation)) not in _NORMAL_FORMS:
+        normal = _normalize_operation(operation)
+        _NORMAL_FORMS[footprint] = None if normal is operation else (normal.poll, normal.steps)
+    form = _NORMAL_FORMS[footprint]
+    return operation if form is None else replace(operation, poll=form[0], steps=form[1])
 
 
 def convert_operations(
