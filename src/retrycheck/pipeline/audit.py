@@ -21,6 +21,7 @@ from retrycheck.schema.options import RunOptions
 from retrycheck.schema.report import ObligationReport, Report
 from retrycheck.schema.values import compute_digest
 from retrycheck.schema.verdicts import Coverage
+from retrycheck.slices.deferred_facts import list_deferred_facts
 from retrycheck.slices.facts import is_replay_path, keep_facts
 from retrycheck.slices.reduction import reduce_slice
 from retrycheck.slices.results import CheckTask, LocalResult
@@ -149,14 +150,24 @@ async def _audit_proof(
     options = report.options
     slice_ = keep_facts(reduce_slice(slice_), paths)
     task = CheckTask(slice_, is_rule, options.use_reductions, options.use_solver)
-    result = await runner.run_check(task)
+    # The run has minimized the deferred facts only if the premise of one has failed.
+    if not is_rule and list_deferred_facts(first := replace(task, use_rules=options.use_rules)):
+        finding = _compare_proofs(report, obligation, await runner.run_check(first))
+        if finding.is_confirmed:
+            return finding
+    return _compare_proofs(report, obligation, await runner.run_check(task))
+
+
+def _compare_proofs(
+    report: Report, obligation: ObligationReport, result: LocalResult
+) -> AuditFinding:
     if result.verdict != "proven":
         return AuditFinding(False, f"it is {result.verdict}: {result.reason}")
     is_same_checker = report.checker_version == get_checker_version()
     if is_same_checker and not set(result.assumptions) <= set(obligation.assumptions):
         omitted = min(set(result.assumptions) - set(obligation.assumptions))
         return AuditFinding(False, f"the report omits the assumption that {omitted.text}")
-    if is_rule:
+    if obligation.method == "rule":
         is_confirmed = result.method == "rule" or not is_same_checker
         return AuditFinding(is_confirmed, f"proven again by {result.method}")
     if result.method != obligation.method and is_same_checker:
