@@ -60,16 +60,16 @@ def test_facts_equal_those_of_one_search_for_each(monkeypatch):
 
 
 def build_workflow(varying_callee=None):
-    """Each of four participants can refuse, and the earlier ones are then released."""
+    """Each of five participants can refuse, and the earlier ones are then released."""
     request = {"request": {"fields": {"id": "string"}, "identity": "id"}}
     values, services, steps, releases = {"id": "input.id"}, {}, [], []
-    for name in "abcd":
+    for name in "abcde":
         reserve = [{"call": "quota", "key": [name, "input.id"], "as": "quota"}]
         reserve += [{"if": "quota.outcome != ok", "then": [{"return": "no", "rejected": True}]}]
         operations = {"reserve": reserve, "release": [{"call": "voids", "key": [name, "input.id"]}]}
         for action, own_steps in operations.items():
             if f"{name}.{action}" == varying_callee:
-                own_steps.append({"if": "expired()", "then": [{"return": "late"}]})
+                own_steps.append({"return": "ok", "values": {"ticket": "fresh()"}})
         services[name] = {"operations": {n: {**request, "steps": s} for n, s in operations.items()}}
         refusal = [*releases, {"return": "refused", "rejected": True}]
         steps += [{"call": f"{name}.reserve", "values": values, "as": name}]
@@ -94,7 +94,7 @@ def test_first_check_never_searches_without_the_results_of_many_callees(monkeypa
     monkeypatch.setattr(LayeredSearch, "run_search", record_search)
     result = run_check(CheckTask(slice_, use_rules=True, use_reductions=True), {}, BUDGET)
     assert is_wide(slice_.operation)
-    assert (result.verdict, fact_counts, engines) == ("proven", {7}, {"kernel"})
+    assert (result.verdict, fact_counts, engines) == ("proven", {9}, {"kernel"})
 
 
 @pytest.mark.parametrize(

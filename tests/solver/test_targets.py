@@ -23,5 +23,5 @@ def collect_findings(path, use_solver):
 def test_engines_name_the_same_targets(path):
     expected = collect_findings(path, use_solver=False)
     assert expected
-    with mock.patch("retrycheck.checker.layers.has_wide_operation", return_value=True):
+    with mock.patch("retrycheck.checker.layers.has_many_cases", return_value=True):
         assert collect_findings(path, use_solver=True) == expected

@@ -7,8 +7,8 @@ from retrycheck.model.declarations import Operation
 from retrycheck.model.facts import get_definition
 from retrycheck.schema.facts import Fact, FactPath, FactValue
 from retrycheck.schema.requirements import Bounds
-from retrycheck.schema.traces import Semantics, Trace
-from retrycheck.semantics.traces.replay import Baseline, ReplayError, replay_trace
+from retrycheck.schema.traces import Trace
+from retrycheck.semantics.traces.replay import Baseline, is_counterexample
 from retrycheck.slices.assumptions import PRESET_MARKERS
 from retrycheck.slices.facts import add_facts, is_replay_path, iter_fact_paths, list_absent_facts
 from retrycheck.slices.slices import UNNAMED_OUTBOXES, Slice
@@ -60,7 +60,7 @@ class MissingFactFinder:
                 completed = _declare_facts(slice_, others, is_ordered)
                 violation = self._search_violation(completed) if others else None
                 # The report replays it on `slice_`, where a `stale` action may not be enabled.
-                if violation and _is_counterexample(slice_, "may", violation):
+                if violation and is_counterexample(slice_, "may", violation):
                     groups, trace = others, violation
             paths = {path for group in groups for path in group}
             return MissingFacts(
@@ -82,22 +82,12 @@ class MissingFactFinder:
         return violation
 
 
-def _is_counterexample(
-    slice_: Slice, semantics: Semantics, trace: Trace, baseline: Baseline | None = None
-) -> bool:
-    try:
-        replay_trace(slice_, semantics, trace, baseline)
-    except ReplayError:
-        return False
-    return True
-
-
 def _find_needed_groups(
     slice_: Slice, trace: Trace, baseline: Baseline, is_ordered: bool
 ) -> list[_Group] | None:
-    def is_counterexample(groups: list[_Group]) -> bool:
+    def is_disproven(groups: list[_Group]) -> bool:
         completed = _declare_facts(slice_, groups, is_ordered)
-        return _is_counterexample(completed, "must", trace, baseline)
+        return is_counterexample(completed, "must", trace, baseline)
 
     names = {item.operation for item in trace.scenario.inputs}
     groups: list[_Group] = []
@@ -107,11 +97,11 @@ def _find_needed_groups(
         elif operation.name in slice_.continuations:
             own = _group_absent_facts(slice_, operation)
             groups += [group for group in own if group[0][2] in ("retry_window", "start_delay")]
-    if not is_counterexample(groups):
+    if not is_disproven(groups):
         return None
     for group in list(groups):
         others = [other for other in groups if other is not group]
-        if is_counterexample(others):
+        if is_disproven(others):
             groups = others
     return groups
 

@@ -19,7 +19,14 @@ from retrycheck.analysis.footprints import (
     is_input_function,
 )
 from retrycheck.model.declarations import External, Operation
-from retrycheck.model.expressions import Binary, Constant, RowColumn, iter_subexpressions
+from retrycheck.model.expressions import (
+    Binary,
+    Constant,
+    Expression,
+    InputField,
+    RowColumn,
+    iter_subexpressions,
+)
 from retrycheck.model.steps import (
     BLOCK_MEMBERS,
     Call,
@@ -134,6 +141,21 @@ def get_start_name(callee: str) -> str:
     return callee.replace(".", "\0")
 
 
+def _create_start_key(operation: Operation, call: Call) -> tuple[Expression, ...]:
+    """Return the values of `call`, without `null` and optional fields if they hold the identity.
+
+    The identity determines those. An external can ignore a key with a `null`, and a callee cannot.
+    """
+    values, message = tuple(call.values.values()), operation.input
+    calls = [s for s in iter_steps(operation.steps) if getattr(s, "target", None) == call.target]
+    identity = set(map(InputField, message.identity))
+    if operation.poll is not None or len(calls) > 1 or not identity or not identity <= set(values):
+        return values
+    optional = {InputField(name) for name, type_ in message.fields.items() if type_.optional}
+    omitted = {Constant(None), *optional} - identity
+    return tuple(value for value in values if value not in omitted)
+
+
 def mark_callee_starts(slice_: Slice, callees: frozenset[str]) -> Slice:
     """Precede each call of `callees` by a call of an external, whose key is the request.
 
@@ -154,7 +176,7 @@ def mark_callee_starts(slice_: Slice, callees: frozenset[str]) -> Slice:
         for step in steps:
             changes: dict[str, Any] = {"index": shift_index(step.index)}
             if isinstance(step, Call) and step.index in marked:
-                key = tuple(step.values.values())
+                key = _create_start_key(slice_.operation, step)
                 yield Call(changes["index"] - 1, get_start_name(step.target), key)
             for name in BLOCK_MEMBERS:
                 if block := getattr(step, name, None):

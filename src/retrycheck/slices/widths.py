@@ -7,8 +7,6 @@ from retrycheck.model.steps import If, Step, iter_steps
 from retrycheck.slices.slices import Slice
 
 _MAX_NARROW_IF_COUNT = 14
-# With two inputs, more independent tests than this exceed the leaves of a trial.
-_MAX_VALUE_TEST_COUNT = 5
 
 
 def is_wide(operation: Operation) -> bool:
@@ -26,7 +24,7 @@ def has_many_cases(slice_: Slice) -> bool:
     each for every call, and the kernel decides it hundreds of times faster than the solver.
     """
     operations = filter(is_wide, (slice_.operation, *slice_.peers))
-    return any(_count_value_tests(slice_, each) > _MAX_VALUE_TEST_COUNT for each in operations)
+    return any(_count_value_tests(slice_, each) > _MAX_NARROW_IF_COUNT // 3 for each in operations)
 
 
 def _count_value_tests(slice_: Slice, operation: Operation) -> int:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from retrycheck.analysis.continuations import find_continuations
 from retrycheck.analysis.data_flows import get_data_flow
 from retrycheck.analysis.footprints import compute_footprint
-from retrycheck.analysis.selectors import find_selector
+from retrycheck.analysis.selectors import Selector, find_selector
 from retrycheck.lints.constructs.forms import WrittenForm
 from retrycheck.model.declarations import Message, Operation
 from retrycheck.model.type_channels import (
@@ -21,6 +21,7 @@ from retrycheck.model.type_channels import (
     split_topics,
 )
 from retrycheck.schema.facts import Fact
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.slices.facts import sort_facts
 from retrycheck.slices.slices import Slice
 
@@ -43,7 +44,7 @@ def iter_typed_forms(slice_: Slice, consumed_facts: Sequence[Fact]) -> Iterator[
     topics = {o.topic: o.input for o in operations if o.topic and list_message_types(o.input)}
     requests: dict[str, Message] = {}
     for each in operations:
-        if each.topic not in topics and (selector := find_selector(each, get_data_flow(each))):
+        if each.topic not in topics and (selector := _find_own_selector(each)):
             messages = topics if each.topic else requests
             messages[each.topic or each.name] = mark_selector(each.input, *selector)
     if not (topics or requests):
@@ -74,6 +75,12 @@ def iter_typed_forms(slice_: Slice, consumed_facts: Sequence[Fact]) -> Iterator[
             subject = get_message_type(handler)
             prefix = f"With an input of the type `{subject}`" if subject else "With several types"
             yield WrittenForm(form, prefix + ", this may happen: {}.", is_serial=is_serial)
+
+
+@memoize_by_identity(256)
+def _find_own_selector(operation: Operation) -> Selector | None:
+    """Each check of an operation or of one of its peers asks for it."""
+    return find_selector(operation, get_data_flow(operation))
 
 
 def _build_slice(source: Slice, members: list[Operation]) -> Slice:

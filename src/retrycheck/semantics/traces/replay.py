@@ -8,7 +8,14 @@ from retrycheck.semantics.traces.replayer import Replayer, ReplayError
 from retrycheck.semantics.traces.shortening import shorten_actions
 from retrycheck.slices.slices import Slice
 
-__all__ = ["Baseline", "ReplayError", "explain_may_only", "replay_trace", "shorten_trace"]
+__all__ = [
+    "Baseline",
+    "ReplayError",
+    "explain_may_only",
+    "is_counterexample",
+    "replay_trace",
+    "shorten_trace",
+]
 
 
 def replay_trace(
@@ -23,6 +30,17 @@ def replay_trace(
     transitions, violation = replayer.replay_actions(trace.actions)
     context = replayer.interpreter.select_machine(transitions[-1].state).context
     return build_segment(context, slice_.goal, trace, transitions, violation)
+
+
+def is_counterexample(
+    slice_: Slice, semantics: Semantics, trace: Trace, baseline: Baseline | None = None
+) -> bool:
+    """Tell whether `replay_trace` accepts `trace`, without the cost of its description."""
+    try:
+        Replayer(slice_, semantics, trace.scenario, baseline).replay_actions(trace.actions)
+    except ReplayError:
+        return False
+    return True
 
 
 def explain_may_only(slice_: Slice, trace: Trace) -> str | None:
