@@ -12,6 +12,7 @@ from retrycheck.model.loader import ModelLoader
 from retrycheck.planner import forked_queries
 from retrycheck.planner.planner import Planner, ServicePlan
 from retrycheck.relations.index import ModelIndex
+from retrycheck.relations.views import DerivedRelations
 from retrycheck.schema.options import RunOptions
 
 
@@ -48,6 +49,28 @@ def test_forks_give_the_hazards_and_the_derived_relations_of_one_process(company
         files = company.files | edit.changed_files
         assert plan_files(planner, loader, files)[1] == plan_files(Planner(""), loader, files)[1]
     assert pids == []
+
+
+def test_forks_update_the_derived_relations_of_an_edit(company, monkeypatch):
+    loader, planner = ModelLoader(), Planner("")
+    plan_files(planner, loader, company.files)
+    compute_entries, batch_sizes = forked_queries._Runner.compute_entries, []
+
+    def record_batch(self, keys):
+        batch_sizes.append(len(keys))
+        compute_entries(self, keys)
+
+    for kind in ("busiest_topic", "new_forward"):
+        files = company.files | next(iter_edits(company, 3, {kind: 1})).changed_files
+        with monkeypatch.context() as patch:
+            patch.setattr(forked_queries._Runner, "compute_entries", record_batch)
+            plan, hazards = plan_files(planner, loader, files)
+        assert hazards == plan_files(Planner(""), loader, files)[1]
+        # Only a level with a single entry is not worth a fork.
+        assert set(batch_sizes) <= {1} and len(batch_sizes) < 20
+        separate = DerivedRelations(plan.index.relations, None, set())
+        entries = {key: entry for key, entry in plan.derived._entries.items() if entry}
+        assert all(entry.values == separate.get_values(key) for key, entry in entries.items())
 
 
 def test_lints_of_a_first_plan_start_before_its_collisions(company, monkeypatch):

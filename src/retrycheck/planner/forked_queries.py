@@ -7,8 +7,8 @@ import math
 import pickle
 import time
 from collections import deque
-from collections.abc import Collection, Generator, Iterable, Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
+from typing import Any, Generic, NamedTuple, TypeVar
 
 from retrycheck.forks import poll_forks
 from retrycheck.lints.queries import Query, run_query
@@ -23,9 +23,12 @@ _SECONDS_PER_FORK = 0.15
 _MAX_FORK_COUNT = 8
 _MIN_BATCH_COUNT = 8 * _MAX_FORK_COUNT
 _POLL_SECONDS = 0.005
+# Of the derived relations in one batch.
+_MAX_KEY_COUNT = 32
 # A query leaves mostly cyclic garbage, and a planner defers its other collections.
 _MAX_YOUNG_OBJECT_COUNT = 100_000
 
+_T = TypeVar("_T")
 # For each form of the model, a query for each of `ANALYSES`, or none if it is not linted there.
 FormQueries = Sequence[Sequence[Query]]
 
@@ -63,35 +66,51 @@ class _Runner:
             )
             if not form:
                 declared[index] = query
+        self._collect_garbage()
+        return queries
+
+    def compute_entries(self, keys: Iterable[Subject]) -> None:
+        for key in keys:
+            self._forms[0].get_entry(key)
+        self._collect_garbage()
+
+    def _collect_garbage(self) -> None:
         if gc.get_count()[0] - self._young_count > _MAX_YOUNG_OBJECT_COUNT:
             gc.collect(0)
             self._young_count = 0
-        return queries
 
-    def encode_batch(self, jobs: Iterable[QueryJob]) -> bytes:
-        """Call it in a fork. Empty reads stand for the known ones."""
+    def _encode_result(self, compute: Callable[[], object]) -> bytes:
+        """Call it in a fork. A later edit finds the queries to repeat through their entries."""
         if not self._is_frozen:
             gc.freeze()  # A collection would copy the pages of the parent.
             self._young_count, self._is_frozen = 0, True
-        # A later edit finds the queries to repeat through the entries that they have read.
         for derived in self._forms:
             derived.take_new_entries()
-        queries = [
-            [
-                query._replace(reads=())
-                if query and query.reads is _get_reads(job, *indexes)
-                else query
-                for query, indexes in zip(self.run_job(job), job.indexes, strict=True)
-            ]
-            for job in jobs
-        ]
-        return pickle.dumps((queries, [derived.take_new_entries() for derived in self._forms]))
+        return pickle.dumps((compute(), [derived.take_new_entries() for derived in self._forms]))
 
-    def decode_batch(self, jobs: Iterable[QueryJob], content: bytes) -> Iterator[FormQueries]:
-        batch_queries, entries = pickle.loads(content)
+    def adopt_entries(self, content: bytes) -> Any:
+        """Return the result that `content` holds beside them."""
+        result, entries = pickle.loads(content)
         for derived, own_entries in zip(self._forms, entries, strict=True):
             derived.adopt_entries(own_entries)
-        for job, queries in zip(jobs, batch_queries, strict=True):
+        return result
+
+    def encode_entries(self, keys: Iterable[Subject]) -> bytes:
+        return self._encode_result(lambda: self.compute_entries(keys))
+
+    def encode_queries(self, jobs: Iterable[QueryJob]) -> bytes:
+        """Empty reads stand for the known ones."""
+
+        def run_job(job: QueryJob) -> list[Query | None]:
+            return [
+                query._replace(reads=()) if query and query.reads is _get_reads(job, *at) else query
+                for query, at in zip(self.run_job(job), job.indexes, strict=True)
+            ]
+
+        return self._encode_result(lambda: list(map(run_job, jobs)))
+
+    def decode_queries(self, jobs: Iterable[QueryJob], content: bytes) -> Iterator[FormQueries]:
+        for job, queries in zip(jobs, self.adopt_entries(content), strict=True):
             restored = (
                 query and query._replace(reads=intern_subjects(query.reads) or _get_reads(job, *at))
                 for query, at in zip(queries, job.indexes, strict=True)
@@ -117,30 +136,89 @@ def iter_query_results(
 
     The first `None` tells that the forks have started. They go on while the caller does other work.
     """
-    runner = _Runner(forms)
-    # A query is often much faster than it was, as more is memoized. The first jobs show how much.
-    spent_seconds, expected_seconds, later_seconds = 0.0, 0.0, sum(job.seconds for job in jobs)
+    runner, trial = _Runner(forms), _Trial(sum(job.seconds for job in jobs))
     pending = deque(jobs)
-    while pending and (
-        len(pending) == 1
-        or spent_seconds < TRIAL_SECONDS
-        or later_seconds * spent_seconds < MIN_FORKED_SECONDS * expected_seconds
-    ):
-        start_time, job = time.thread_time(), pending.popleft()
-        queries = runner.run_job(job)
-        spent_seconds += time.thread_time() - start_time
-        expected_seconds += job.seconds
-        later_seconds -= job.seconds
+    while pending and (len(pending) == 1 or not trial.needs_forks()):
+        with trial.measure_job((job := pending.popleft()).seconds):
+            queries = runner.run_job(job)
         yield _merge_queries(job, queries)
-    if not (batches := _split_jobs(pending)):
+    batches = _split_jobs(pending)
+    with contextlib.closing(_poll_batches(runner.encode_queries, batches, trial)) as contents:
+        for item in contents:
+            if item is None:
+                yield None
+            elif item.content:
+                yield from runner.decode_queries(*item)
+            else:
+                yield from (_merge_queries(job, runner.run_job(job)) for job in item.batch)
+
+
+def update_relations(derived: DerivedRelations, changes: set[Subject]) -> Iterator[None]:
+    """Compute the entries of `derived` again that `changes` reach, and yield now and then."""
+    runner = _Runner([derived])
+    for keys in derived.iter_stale_keys(changes):
+        trial, size = _Trial(len(keys)), min(_MAX_KEY_COUNT, 1 + len(keys) // _MIN_BATCH_COUNT)
+        pending = deque(keys[start : start + size] for start in range(0, len(keys), size))
+        while pending and (len(pending) == 1 or not trial.needs_forks()):
+            with trial.measure_job(len(batch := pending.popleft())):
+                runner.compute_entries(batch)
+            yield None
+        with contextlib.closing(
+            _poll_batches(runner.encode_entries, list(pending), trial)
+        ) as items:
+            for item in items:
+                if item is not None and item.content:
+                    runner.adopt_entries(item.content)
+                elif item is not None:
+                    runner.compute_entries(item.batch)
+                yield None
+
+
+class _Trial:
+    """A job is often much faster than it was, as more is memoized. The first ones show how much."""
+
+    def __init__(self, total_cost: float) -> None:
+        self._spent_seconds, self._spent_cost, self._remaining_cost = 0.0, 0.0, total_cost
+
+    @contextlib.contextmanager
+    def measure_job(self, cost: float) -> Iterator[None]:
+        start_time = time.thread_time()
+        yield
+        self._spent_seconds += time.thread_time() - start_time
+        self._spent_cost += cost
+        self._remaining_cost -= cost
+
+    def estimate_seconds(self) -> float:
+        """Return the time of the remaining jobs."""
+        rate = self._spent_seconds / self._spent_cost if self._spent_cost else math.inf
+        return self._remaining_cost * rate
+
+    def needs_forks(self) -> bool:
+        return (
+            self._spent_seconds >= TRIAL_SECONDS and self.estimate_seconds() >= MIN_FORKED_SECONDS
+        )
+
+
+class _BatchResult(NamedTuple, Generic[_T]):
+    """`content` is empty if no fork has delivered it."""
+
+    batch: _T
+    content: bytes
+
+
+def _poll_batches(
+    encode_batch: Callable[[_T], bytes], batches: Sequence[_T], trial: _Trial
+) -> Generator[_BatchResult[_T] | None, None, None]:
+    """Yield `None` once the forks have started, and while it waits for them."""
+    if not batches:
         return
-    seconds = later_seconds * spent_seconds / expected_seconds if expected_seconds else math.inf
-    fork_count = max(2, int(min(_MAX_FORK_COUNT, seconds / _SECONDS_PER_FORK)))
     results = poll_forks(
-        lambda index: runner.encode_batch(batches[index]),
+        lambda index: encode_batch(batches[index]),
         len(batches),
         _POLL_SECONDS,
-        max_process_count=fork_count,
+        max_process_count=max(
+            2, int(min(_MAX_FORK_COUNT, trial.estimate_seconds() / _SECONDS_PER_FORK))
+        ),
         runs_ahead=True,
     )
     with contextlib.closing(results):
@@ -149,10 +227,7 @@ def iter_query_results(
         for batch in batches:
             while (content := next(contents)) is None:
                 yield None
-            if content:
-                yield from runner.decode_batch(batch, content)
-            else:
-                yield from (_merge_queries(job, runner.run_job(job)) for job in batch)
+            yield _BatchResult(batch, content)
 
 
 def _split_jobs(jobs: Collection[QueryJob]) -> list[list[QueryJob]]:

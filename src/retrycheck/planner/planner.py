@@ -29,7 +29,7 @@ from retrycheck.planner.derivations import (
     select_readers,
     update_queries,
 )
-from retrycheck.planner.forked_queries import FormQueries, iter_query_results
+from retrycheck.planner.forked_queries import FormQueries, iter_query_results, update_relations
 from retrycheck.planner.typed_hazards import (
     FORMS,
     FormState,
@@ -302,10 +302,12 @@ class Planner:
         else:
             yield from self._advance_index(index, index.collision_steps)
             changes = find_changes(parent.index.relations, index.relations)
-            derived = DerivedRelations(index.relations, parent.derived, changes)
+            derived = DerivedRelations(index.relations, parent.derived, changes, defers_update=True)
+            yield from update_relations(derived, changes)
         forms = list[FormUpdate]()
         for form, state in zip(FORMS, parent.forms, strict=True):
             forms.append(FormUpdate(form, index, derived, changes, state))
+            yield from forms[-1].iter_update_steps()
             yield from self._advance_index(index, [None]) if early_drafts else [None]
         plan = RunPlan(
             index,

@@ -4,7 +4,7 @@ A form is kept as its differences from the declared model. A query or a derived 
 none of them is not computed again.
 """
 
-from collections.abc import Callable, Collection, Container, Set
+from collections.abc import Callable, Collection, Container, Iterator, Set
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
@@ -22,6 +22,7 @@ from retrycheck.model.type_channels import (
 )
 from retrycheck.planner.derivations import Derivation, LintedService, select_readers
 from retrycheck.planner.folded_statements import fold_statements
+from retrycheck.planner.forked_queries import update_relations
 from retrycheck.planner.forwarded_callees import restore_caller_path, write_callees_as_subscribers
 from retrycheck.planner.split_models import (
     collect_shared_work,
@@ -88,9 +89,9 @@ class FormState(NamedTuple):
 
 
 class FormUpdate:
-    """Derives the `plan` of one form from `state`. It is complete once `names` are linted.
+    """Derives the `plan` of one form from `state`, since which `source` has `source_changes`.
 
-    `source_changes` are those of `source` since then.
+    The plan is complete after `iter_update_steps`, once `names` are linted.
     """
 
     def __init__(
@@ -121,12 +122,21 @@ class FormUpdate:
             differences = _update_differences(parent, source, index, self._changes | source_changes)
         original = Original(source_derived, differences)
         derived = DerivedRelations(
-            index.relations, parent.derived if parent else None, self._changes, original
+            index.relations,
+            parent.derived if parent else None,
+            self._changes,
+            original,
+            defers_update=True,
         )
         derivations, hazards = self._old_derivations.copy(), self._old_hazards.copy()
         self.plan = TypedPlan(source, index, differences, derived, derivations, hazards)
         self.names |= find_replaced_keys(previous.profiles, index.profiles) & self._linted
-        self.names |= set(select_readers(derivations, "query_reads", self._changes))
+
+    def iter_update_steps(self) -> Iterator[None]:
+        """Update the derived relations, and add the services that read a change to `names`."""
+        if self.plan is not None:
+            yield from update_relations(self.plan.derived, self._changes)
+            self.names.update(select_readers(self.plan.derivations, "query_reads", self._changes))
 
     def _get_profile(self, service: Service) -> ServiceProfile:
         if service is self._source.model.services[service.name]:

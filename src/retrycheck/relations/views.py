@@ -84,6 +84,7 @@ class DerivedRelations:
     `changes` gains each item whose value differs from that in `parent`. An equal item stops the
     invalidation, however much the function has read. An entry of `original` is taken over if all
     that it has read is equal here. The `original` of `parent` must be an earlier version of it.
+    With `defers_update`, the caller must exhaust `iter_stale_keys` before any other use.
     """
 
     def __init__(
@@ -92,6 +93,7 @@ class DerivedRelations:
         parent: DerivedRelations | None,
         changes: set[Subject],
         original: Original | None = None,
+        defers_update: bool = False,
     ) -> None:
         self.relations, self._original = relations, original
         # For each entry that was compared with that of `original`, the subjects that differ.
@@ -111,30 +113,46 @@ class DerivedRelations:
         # All versions and `original` share it, so it holds a superset of the readers in each.
         related = original.derived if original else parent
         self._readers: dict[Subject, set[Subject]] = related._readers if related else {}
+        # The entries of `parent` that are being replaced.
+        self._stale_entries: dict[Subject, _Entry] = {}
+        for keys in () if defers_update else self.iter_stale_keys(changes):
+            for key in keys:
+                self.get_entry(key)
+
+    def iter_stale_keys(self, changes: set[Subject]) -> Iterator[list[Subject]]:
+        """Yield, level by level, the entries that have read one of `changes`, and extend that.
+
+        The caller must compute or adopt each before it continues. None of them reads another.
+        """
         # By level, the entries that may have read one of `changes`.
         pending = {level: set[Subject]() for level in sorted({v[0] for v in _DERIVATIONS.values()})}
         self._add_readers(changes, pending)
-        for keys in pending.values():
+        for keys in filter(None, pending.values()):
+            self._stale_entries = {
+                key: entry
+                for key in keys
+                if (entry := self._find_entry(key)) and not changes.isdisjoint(entry.reads)
+            }
+            self._entries.update(dict.fromkeys(self._stale_entries))
+            yield list(self._stale_entries)
             added = set[Subject]()
-            for key in keys:
-                entry = self._find_entry(key)
-                if entry is not None and not changes.isdisjoint(entry.reads):
-                    added.update(self._update_entry(key, entry))
+            for key, entry in self._stale_entries.items():
+                old, new = entry.values, self.get_entry(key).values
+                added.update(_list_differences(key, old, new))
+                if isinstance(old, Exception) or isinstance(new, Exception):
+                    # Its arguments may name a step that is gone, so that no query asks again.
+                    self._entries[key] = None
+                    added.add(key)
             changes |= added
             self._add_readers(added, pending)
+        self._stale_entries = {}
 
     def _add_readers(self, subjects: set[Subject], pending: dict[int, set[Subject]]) -> None:
         for key in set[Subject]().union(*filter(None, map(self._readers.get, subjects))):
             pending[_DERIVATIONS[key[0]][0]].add(key)
 
-    def _update_entry(self, key: Subject, entry: _Entry) -> Iterable[Subject]:
-        """Compute `entry` again, and return the subjects that have changed."""
-        old, new = entry.values, self._compute_entry(key).values
-        if isinstance(old, Exception) or isinstance(new, Exception):
-            # Its arguments may name a step that is gone, so that no query asks again.
-            self._entries[key] = None
-            return [key]
-        return _list_differences(key, old, new)
+    def get_entry(self, key: Subject) -> _Entry:
+        return self._find_entry(key) or self._compute_entry(key)
 
     def equals_original(self, reads: Collection[Subject]) -> bool:
         """Tell whether each of `reads` has the value that it has in `original`.
@@ -152,7 +170,7 @@ class DerivedRelations:
                     if find_original(subject[:-1]) is None:
                         return False
                     continue
-                own = self._find_entry(subject) or self._compute_entry(subject)
+                own = self.get_entry(subject)
                 differences = frozenset(_list_differences(subject, other.values, own.values))
                 self._entry_differences[subject] = differences
             if differences and not differences.isdisjoint(reads):
@@ -160,7 +178,7 @@ class DerivedRelations:
         return True
 
     def get_values(self, key: Subject) -> Mapping[Any, Any]:
-        values = (self._find_entry(key) or self._compute_entry(key)).values
+        values = self.get_entry(key).values
         if isinstance(values, Exception):
             raise copy.copy(values)  # The entry must not keep a traceback.
         return values
@@ -214,7 +232,7 @@ class DerivedRelations:
     def _add_entry(
         self, key: Subject, values: Mapping[Any, Any] | Exception, reads: Collection[Subject]
     ) -> _Entry:
-        old = self._find_entry(key)
+        old = self._stale_entries.get(key)
         entry = _Entry(values, intern_subjects(reads, known := old.reads if old else ()))
         for subject in () if entry.reads is known else entry.reads:
             self._readers.setdefault(subject, set()).add(key)
