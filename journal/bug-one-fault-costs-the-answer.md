@@ -9,6 +9,6 @@
   takes no time from a run, and repeated faults cannot extend it without a limit. Committing the
   records of finished tasks would also save the work. It was not built: it needs a new table and a
   new kind of trust in stored coverage.
-- **Cost.** An interrupted run can take twice its deadline, which is over the two minutes of a pull
-  request for a search of more than about 55 s.
+- **Cost.** An interrupted run can take twice its deadline, which was over the two minutes of a pull
+  request until [that was limited](bug-takeover-exceeds-two-minutes.md).
 - **Test.** `tests/service/test_interrupted_work.py`

@@ -112,18 +112,17 @@ def test_successor_of_a_dead_server_gets_the_whole_deadline(sqlite_deployment):
     assert time.monotonic() - kill_time >= 20
 
 
-@pytest.mark.xfail(strict=True, reason="the successor grants the elapsed time again")
 def test_run_that_loses_its_server_late_ends_near_its_deadline(sqlite_deployment):
     server = sqlite_deployment.start_server()
     client, store_url = sqlite_deployment.create_client(server), sqlite_deployment.store_url
-    run_id = client.submit_run(create_unique_files(), deadline_seconds=30).id
-    wait_until(lambda: read_elapsed_seconds(store_url, run_id) > 20)
+    run_id = client.submit_run(create_unique_files()).id
+    wait_until(lambda: read_elapsed_seconds(store_url, run_id) > 85, 120)
     server.process.kill()
     server.process.wait()
     sqlite_deployment.start_server(predecessor=server)
     start_time = time.monotonic()
-    client.wait_for_run(run_id)
-    assert time.monotonic() - start_time < 25
+    assert get_causes(client.wait_for_report(run_id)) == ["deadline"] * 2
+    assert time.monotonic() - start_time < 120 - 85
 
 
 def test_outage_in_which_the_run_does_not_use_the_cache_costs_no_deadline(

@@ -48,7 +48,8 @@ class RunRequest(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True)
     - `blobs`: the pages and files that the service lacks, by digest
     - `deadline_seconds`: after this time, unfinished obligations are unknown. Planning counts, and
       outages of the store do not. The wait in the queue counts only toward a deadline below the
-      default. An interrupted run gets the lost time again, up to twice the deadline in all
+      default. An interrupted run gets the lost time again, up to twice the deadline in all, and
+      up to 110 s unless the deadline is above the default
     - `labels`: keys and values by which a listing finds the run
     """
 

@@ -50,6 +50,8 @@ FAILED_CRASH_COUNT = 6
 
 # After repeated takeovers, the new owner still gets time to collect cached results.
 _MIN_REMAINING_SECONDS = 10.0
+# With the takeover and the report, an interrupted run of a pull request ends within two minutes.
+_MAX_INTERRUPTED_SECONDS = 110.0
 # After its first overrun, a run is only loaded.
 _FAILED_OVERRUN_COUNT = 2
 # A planner that still answers may be computing for other runs, so it gets this much more time.
@@ -92,7 +94,10 @@ class RunExecution:
         self._has_peer_servers = has_peer_servers
         self._outages, self._earlier_outage_seconds = outages, outages.measure_seconds()
         # An interruption discards the unfinished searches, so their time is granted again, once.
-        spent_seconds = max(lease.progress.elapsed_seconds - lease.deadline_seconds, 0.0)
+        granted_seconds = lease.deadline_seconds
+        if lease.deadline_seconds <= DEFAULT_DEADLINE_SECONDS:
+            granted_seconds = min(granted_seconds, _MAX_INTERRUPTED_SECONDS - granted_seconds)
+        spent_seconds = max(lease.progress.elapsed_seconds - granted_seconds, 0.0)
         maximum_spent_seconds = max(lease.deadline_seconds - _MIN_REMAINING_SECONDS, 0.0)
         self._start_time = time.monotonic() - queued_seconds
         self._deadline_start_time = self._start_time - min(spent_seconds, maximum_spent_seconds)
