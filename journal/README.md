@@ -52,6 +52,8 @@ beside an entry holds its experiment or its losing design.
 - [Questions that `once_per` cannot ask](questions-about-operations.md)
 - [A counterexample of a flow is drawn by service](diagrams-of-flows.md)
 - [Proofs of flows that no search could have broken](vacuous-proofs-of-flows.md)
+- [The loader solved all derived values for each edit](layouts-of-an-edit.md)
+- [A form costs what it changes](shared-forms.md)
 
 ## Rules and the choice of an engine
 
@@ -120,6 +122,7 @@ beside an entry holds its experiment or its losing design.
 - [The map draws the edges of one node at a time](map-of-services.md)
 - [Comparing the work of two models](comparing-work.md)
 - [An unfinished base](unfinished-base.md)
+- [The cost of the rollout check and of the gate](cost-of-the-gate.md)
 
 ## Servers and scheduling
 
@@ -519,6 +522,7 @@ beside an entry holds its experiment or its losing design.
 - [One step was taken for another](bug-step-pairing.md)
 - [The test of a submission's base fails after another test of its file](bug-test-of-a-base-depends-on-test-order.md)
 - [The token of one component could block the publications of another](bug-token-blocks-other-components.md)
+- [An unreachable copy of an update failed the gate](bug-unreachable-copy-creates-rows.md)
 - [An upgrade invalidates a head](bug-upgrade-invalidates-head.md)
 - [Bug: a valid component stayed pending, and a used key ignored the revision](bug-valid-component-stays-pending.md)
 - [Bug: the listing, the status and the pages contradicted the command](bug-views-contradict-exit-code.md)
@@ -563,6 +567,7 @@ beside an entry holds its experiment or its losing design.
 - [A refusal of the solver ended the search](bug-solver-refusal-ends-search.md)
 - [A stalled disk blocked a partitioned search](bug-stalled-disk-blocks-search.md)
 - [A server that started into a loss hid its metrics](bug-starting-server-hid-its-metrics.md)
+- [A takeover granted a whole deadline again](bug-takeover-exceeds-two-minutes.md)
 - [Overload over TLS](bug-tls-overload.md)
 - [Bug: an unfinished base delayed every pull request, and failed comments](bug-unfinished-base-delays-edits.md)
 - [Unrealized rows slow a check](bug-unrealized-rows-slow-check.md)

@@ -4,8 +4,6 @@ import contextlib
 import sqlite3
 import time
 
-import pytest
-
 from retrycheck.schema.options import RunOptions
 from tests.support.api import Api
 from tests.support.cluster import get_metric, wait_until
