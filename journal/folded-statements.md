@@ -33,4 +33,4 @@ One labelled correct model needs `bookkeeping`: it charges, and then takes a slo
 
 ## Left open
 
-These stay proven: a race that needs three earlier inputs, behind a locked read; some faults behind an outbox that is written as a job row with a poller; and a backfill with a tenant field in every key. Each has an expected failure. A branch with a write and further steps is not folded, since that would change the indexes of its steps.
+These stay proven: a race that needs three earlier inputs, behind a locked read; some faults behind an outbox that is written as a job row with a poller; and a backfill with a tenant field in every key. The last two were [fixed later](common-designs.md). A branch with a write and further steps is not folded, since that would change the indexes of its steps.

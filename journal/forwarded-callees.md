@@ -21,7 +21,7 @@ No labelled correct model lost a proof. On the company of seed 4217, planning fr
 
 ## Left open
 
-Seven models stay proven, and are expected failures in `tests/bugs/test_hidden_faults.py`. Their checks are those of a slice or of the index, which see only the declared model: a subscriber that erases what its publisher reads again, a provider key as a shared mark, a lagging read, and a key that another operation tests for `null`. A subscriber with a table or further work is not written out either.
+Seven models stayed proven until [a later fix](common-designs.md). Their checks are those of a slice or of the index, which see only the declared model: a subscriber that erases what its publisher reads again, a provider key as a shared mark, a lagging read, and a key that another operation tests for `null`. A subscriber with a table or further work was not written out either.
 
 A `let` around a forwarded field hid the call again, as the rewrite `bind_operands` showed. The call is now taken from the normal form.
 

@@ -48,18 +48,7 @@ MOVED_FAULTS = {
 
 
 # No check finds these after their rewrite.
-OPEN_FAULTS = {("compare_locked_rows", "race_after_three_setup_inputs")} | {
-    ("move_steps_into_callee", name)
-    for name in (
-        "erased_by_subscriber_bug",
-        "forwarding_publisher_bug",
-        "null_key_tested_elsewhere_bug",
-        "provider_as_shared_mark_bug",
-        "provider_mark_two_services_bug",
-        "replica_misses_earlier_input_bug",
-        "skipped_by_subscriber_bug",
-    )
-}
+OPEN_FAULTS = {("compare_locked_rows", "race_after_three_setup_inputs")}
 
 
 def iter_parameters():

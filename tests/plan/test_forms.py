@@ -99,6 +99,13 @@ def iter_documents():
     yield edit_document(
         "services/shop/operations/pay/steps", [{"publish": "commands", "values": SENT}]
     )
+    filtered = {"if": "input.action == 'pay'", "then": {"call": "ledger.add", "values": SENT}}
+    yield edit_document("services/relay/operations/forward", subscribe(filtered))
+    for values in (SENT, SENT | {"amount": 1}):
+        adapter = {"request": MESSAGE, "steps": {"call": "ledger.add", "values": values}}
+        document = edit_document("services/gateway/operations/add", adapter)
+        document["services"]["relay"]["operations"]["forward"]["steps"][0]["call"] = "gateway.add"
+        yield document
     yield edit_document("topics/commands", {"fields": FIELDS, "identity": ["id", "action"]})
     for name in ("orders.handle", "relay.forward"):
         yield edit_document(f"runtime/operations/{name}", {"delivery": "at_least_once"})

@@ -230,6 +230,11 @@ class DataFlow:
     def collect_fields(self, expressions: Iterable[Expression]) -> set[str]:
         return set[str]().union(*map(self._get_fields, expressions))
 
+    def can_name_one_entity(self, key: Iterable[Expression], other: Iterable[Expression]) -> bool:
+        """Tell whether the keys have equal fields, apart from further ones in one, as a tenant."""
+        fewer, more = sorted(map(self.collect_fields, (key, other)), key=len)
+        return fewer <= more and bool(fewer) == bool(more)
+
     def _get_fields(self, expression: Expression) -> frozenset[str]:
         if (fields := self._fields.get(expression)) is None:
             nodes = self._get_nodes(expression)

@@ -85,10 +85,8 @@ def _iter_provider_copies(
         for query in (flow.steps[use.step_index] for use in sorted(flow.collect_uses([value]))):
             if not isinstance(query, Call) or query.calls_operation or query.bookkeeping:
                 continue
-            fields = flow.collect_fields(get_expressions(query))
-            if externals[query.target].idempotency != "read_only" or fields != flow.collect_fields(
-                step.key
-            ):
+            is_question = externals[query.target].idempotency == "read_only"
+            if not (is_question and flow.can_name_one_entity(get_expressions(query), step.key)):
                 continue
             for change in others:
                 is_deletion = (

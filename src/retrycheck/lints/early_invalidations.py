@@ -29,7 +29,7 @@ def iter_early_invalidations(
                 isinstance(write, Write)
                 and not write.bookkeeping
                 and flow.can_both_run(invalidation, write)
-                and flow.collect_fields(invalidation.key) == flow.collect_fields(write.key)
+                and flow.can_name_one_entity(invalidation.key, write.key)
                 and (filler := _find_filler(profile, invalidation, write))
                 and not _holds_lock(chains, name, invalidation, write)
             ):
@@ -45,7 +45,10 @@ def _is_invalidation(step: Step, externals: Mapping[str, External]) -> bool:
         isinstance(step, Call)
         and not step.calls_operation
         and externals[step.target].idempotency == "overwrite"
-        and all(isinstance(value, Constant) for value in step.values.values())
+        and (
+            Constant(None) in step.values.values()
+            or all(isinstance(v, Constant) or v in step.key for v in step.values.values())
+        )
     )
 
 
@@ -82,6 +85,6 @@ def _is_copy(flow: DataFlow, fill: Call | Insert, write: Write) -> bool:
         isinstance(read := flow.steps[use.step_index], Read)
         and read.table == write.table
         and (isinstance(write, Delete) or use.member in get_assignments(write))
-        and flow.collect_fields(read.key) == flow.collect_fields(fill.key)
+        and flow.can_name_one_entity(read.key, fill.key)
         for use in flow.collect_uses(fill.values.values())
     )

@@ -99,11 +99,11 @@ def iter_projections(
         )
         for use in sorted(uses | deciding):
             reader = flow.steps[use.step_index]
-            cells = analysis.list_cells(use) or list_answers(
-                analysis, reader, use.member, externals
-            )
+            answers = list_answers(analysis, reader, use.member, externals)
+            cells = analysis.list_cells(use) or answers
             if isinstance(work, Write):
                 row = analysis.create_cell(work, EXISTENCE)
+                cells = [_remove_other_arguments(c, row) if c in answers else c for c in cells]
                 cells = [cell for cell in cells if _is_same_entity(cell, row)]
             if not cells or is_isolated(analysis, reader, work):
                 continue
@@ -284,6 +284,12 @@ def list_answers(
         return []
     key = tuple(map(analysis.flow.resolve_value, get_expressions(reader)))
     return [Cell(get_step_target(reader), key, member)] if key else []
+
+
+def _remove_other_arguments(answer: Cell, row: Cell) -> Cell:
+    """A question about the entity of `row` can have further fields, such as a tenant."""
+    key = tuple(part for part in answer.key if isinstance(part, InputField) and part in row.key)
+    return answer._replace(key=key) if key and None not in answer.key else answer
 
 
 def _has_same_key(analysis: AccessAnalysis, reader: Step, work: Step) -> bool:

@@ -30,6 +30,7 @@ from retrycheck.model.expressions import (
     RowColumn,
 )
 from retrycheck.model.steps import Call, Insert, Publish, Read, Step, Write, get_step_target
+from retrycheck.model.type_channels import remove_type_suffixes
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.relays import list_relayed_topics, list_source_channels
@@ -204,7 +205,8 @@ def _is_copy(chains: Chains, name: str, write: InvocationWrite) -> bool:
         and None not in write.cell.key
         and (write.value is not None or can_share_row(identity, write.cell, write.cell))
         and all(
-            each == write.invocation.name or owner.footprints[each].input_channel.is_topic
+            remove_type_suffixes(each) == remove_type_suffixes(write.invocation.name)
+            or owner.footprints[each].input_channel.is_topic
             for each in list_writers(owner, write.step.table)
         )
         and _admits_older_value(write)

@@ -20,14 +20,14 @@ def iter_shared_keys(relations: Relations, profile: ServiceProfile) -> Iterator[
     service = profile.service.name
     for topic in profile.subscribers:
         for (name, external), other in _group_key_collisions(relations, topic).get(service, ()):
-            yield _create_collision_hazard(name, other, external)
+            yield create_collision_hazard(name, other, external)
     for external in profile.externals:
         for name, other, is_derived in _group_shared_keys(relations, external).get(service, ()):
             if other == UNKNOWN_PARTNER:
                 yield create_limit_hazard(name)
                 continue
             if is_derived:
-                yield _create_collision_hazard(name, other, external)
+                yield create_collision_hazard(name, other, external)
             if relations.externals[external].idempotency == "overwrite":
                 reason = (
                     f"It and {other} can overwrite the same key of {external}, so its repeat can "
@@ -52,7 +52,7 @@ def _group_shared_keys(relations: Relations, external: str) -> Mapping[str, list
     return group_by_service(relations.shared_keys.get(external, ()), lambda key: key.operation)
 
 
-def _create_collision_hazard(name: str, other: str, external: str) -> Hazard:
+def create_collision_hazard(name: str, other: str, external: str) -> Hazard:
     reason = (
         f"It and {other} can send {external} the same key, so only one call would "
         f"be applied. {_REMEDY}"

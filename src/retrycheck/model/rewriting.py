@@ -1,6 +1,6 @@
 """Builds steps that differ from given ones in their expressions, or by inserted steps."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from itertools import count
 from typing import Any
 
@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from retrycheck.model.expressions import Binary, Expression, Unary
 from retrycheck.model.intent import OperationCounts
-from retrycheck.model.steps import BLOCK_MEMBERS, Step, map_steps
+from retrycheck.model.steps import BLOCK_MEMBERS, Let, Step, iter_steps, map_steps
 
 # The index of a step that is inserted, until `renumber_steps` gives it its own.
 NO_INDEX = -1
@@ -90,6 +90,16 @@ def expand_steps(
     """Replace each step by the result of `expand`, after the steps nested in it."""
     nested = (map_blocks(step, lambda block: expand_steps(block, expand)) for step in steps)
     return tuple(each for step in nested for each in expand(step))
+
+
+def remove_steps(steps: tuple[Step, ...], indexes: Collection[int]) -> tuple[Step, ...]:
+    """Put an empty `let` in place of each step at one of `indexes`, and of each step in it."""
+
+    def remove_step(step: Step) -> tuple[Step, ...]:
+        is_removed = step.index in indexes
+        return tuple(Let(each.index, ()) for each in iter_steps((step,))) if is_removed else (step,)
+
+    return expand_steps(steps, remove_step) if indexes else steps
 
 
 def renumber_steps(steps: tuple[Step, ...]) -> tuple[tuple[Step, ...], dict[int, int]]:

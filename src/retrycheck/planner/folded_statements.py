@@ -5,6 +5,7 @@
 - `row.x + a - b` becomes `row.x + (a - b)`.
 - A `where` loses each test that guards nothing: that a value differs from the assigned one, and one
   of columns that no step changes, unless another statement tests those differently.
+- The insert of a row that a poller publishes becomes a `publish`: see `folded_outboxes.py`.
 """
 
 from collections import defaultdict
@@ -16,7 +17,7 @@ from weakref import WeakKeyDictionary
 from msgspec.structs import replace
 
 from retrycheck.analysis.cell_accesses import get_assignments
-from retrycheck.analysis.footprints import Channel, get_input_channel
+from retrycheck.analysis.footprints import Channel, compute_footprint, get_input_channel
 from retrycheck.model.declarations import Service, Table
 from retrycheck.model.expressions import (
     Binary,
@@ -44,6 +45,7 @@ from retrycheck.model.steps import (
     iter_steps,
     map_steps,
 )
+from retrycheck.planner.folded_outboxes import fold_outboxes
 from retrycheck.planner.written_models import WrittenModel, find_edited_services, update_services
 from retrycheck.relations.index import ModelIndex
 from retrycheck.relations.profiles import ServiceProfile
@@ -57,37 +59,55 @@ _FOLDED_SERVICES = WeakKeyDictionary[ServiceProfile, Service | None]()
 
 @dataclass(frozen=True, eq=False)
 class FoldedModel(WrittenModel):
-    """`requests` has the channels of the changed requests, for each changed service."""
+    """`channels` has the changed requests and the topics of the outboxes, by changed service."""
 
-    requests: dict[str, list[Channel]]
+    channels: dict[str, list[Channel]]
 
 
 def fold_statements(source: ModelIndex, previous: FoldedModel | None) -> FoldedModel:
-    """The lints run for the services that change, and for the callers of a changed operation."""
+    """The lints run for the services that change, and for those at the other end of `channels`."""
     model, services = source.model, dict[str, Service | None]()
     changes = dict[str, list[Channel] | None]()
     for name in find_edited_services(previous, model):
         services[name], changes[name] = model.services.get(name), None
         if (profile := source.profiles.get(name)) is None:
             continue
-        if profile not in _FOLDED_SERVICES:
-            _FOLDED_SERVICES[profile] = _fold_service(normalize_service(model.services[name]))
-        if (service := _FOLDED_SERVICES[profile]) is not None:
+        if (service := get_folded_service(source, name)) is not None:
             services[name] = service
             changes[name] = [
                 get_input_channel(operation)
                 for operation in service.operations.values()
                 if operation.kind == "request"
                 and operation is not model.services[name].operations[operation.name]
+            ] + [
+                c for poller in profile.pollers for c in _list_moved_sends(profile, service, poller)
             ]
-    requests = update_entries(previous.requests if previous else {}, changes)
-    callers = (source.sending_services.get(c, ()) for group in requests.values() for c in group)
+    channels = update_entries(previous.channels if previous else {}, changes)
+    parties = (
+        source.subscribing_services.get(c.name, ())
+        if c.is_topic
+        else source.sending_services.get(c, ())
+        for group in channels.values()
+        for c in group
+    )
     written = replace(model, services=update_services(previous, services))
-    return FoldedModel(model, written, set(requests).union(*callers), requests)
+    return FoldedModel(model, written, set(channels).union(*parties), channels)
+
+
+def get_folded_service(source: ModelIndex, name: str) -> Service | None:
+    """Return `None` if each statement of the service `name` has that spelling."""
+    if (profile := source.profiles[name]) not in _FOLDED_SERVICES:
+        _FOLDED_SERVICES[profile] = _fold_service(normalize_service(source.model.services[name]))
+    return _FOLDED_SERVICES[profile]
+
+
+def _list_moved_sends(profile: ServiceProfile, folded: Service, poller: str) -> list[Channel]:
+    kept = compute_footprint(folded.operations[poller]).sends
+    return [channel for channel in profile.footprints[poller].sends if channel not in kept]
 
 
 def _fold_service(service: Service) -> Service | None:
-    steps = {n: _fold_block(o.steps, service.tables, {}) for n, o in service.operations.items()}
+    steps = {n: _fold_block(b, service.tables, {}) for n, b in fold_outboxes(service).items()}
     constant_tests = _collect_constant_tests(
         s for block in steps.values() for s in iter_steps(block)
     )

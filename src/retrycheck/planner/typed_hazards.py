@@ -24,6 +24,7 @@ from retrycheck.planner.derivations import Derivation, LintedService, select_rea
 from retrycheck.planner.folded_statements import fold_statements
 from retrycheck.planner.forked_queries import update_relations
 from retrycheck.planner.forwarded_callees import restore_caller_path, write_callees_as_subscribers
+from retrycheck.planner.forwarding_calls import restore_step_index
 from retrycheck.planner.split_models import (
     collect_shared_work,
     select_split_operations,
@@ -35,6 +36,7 @@ from retrycheck.relations.index import ModelIndex, Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.projections import Subject
 from retrycheck.relations.views import DerivedRelations, Original, iter_presence_changes
+from retrycheck.schema.edits import Edit
 from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.slices.values import Hazard, merge_hazards
 
@@ -57,11 +59,12 @@ class Form(NamedTuple):
         _list_operations
     )
     collect_shared_work: Callable[[Service, Service], Container[tuple[str, str]]] = lambda *_: ()
+    restore_step: Callable[[Edit], Edit] = lambda edit: edit
 
 
 FORMS = (
     Form(split_model, restore_fact_path, select_split_operations, collect_shared_work),
-    Form(write_callees_as_subscribers, restore_caller_path),
+    Form(write_callees_as_subscribers, restore_caller_path, restore_step=restore_step_index),
     Form(fold_statements, restore_fact_path),
 )
 
@@ -205,5 +208,5 @@ def _restore_names(form: Form, hazard: Hazard, model: Model) -> Hazard:
         reason=format_type_suffixes(hazard.reason),
         missing_facts=tuple(dict.fromkeys(map(form.restore_path, hazard.missing_facts))),
         consumed_facts=tuple(Fact(path, model.facts[path]) for path in dict.fromkeys(consumed)),
-        edits=tuple(map(restore_edit, hazard.edits)),
+        edits=tuple(restore_edit(form.restore_step(edit)) for edit in hazard.edits),
     )

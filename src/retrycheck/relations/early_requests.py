@@ -1,6 +1,6 @@
 """The requests that can be early, and the rejections of them that no caller acts on."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
 from retrycheck.analysis.continuations import map_effect_times
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
@@ -27,6 +27,7 @@ from retrycheck.model.steps import (
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.relays import list_relayed_topics
+from retrycheck.relations.views import derive_relation
 from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.facts import sort_facts
@@ -41,7 +42,11 @@ def can_be_early(relations: Relations, callee: str) -> bool:
     if relations.facts.get(_get_fact_path(callee)) == "possible":
         return True
     facts = find_excluding_facts(relations, callee)
-    return facts is None or (bool(facts) and _get_fact_path(callee) in relations.facts)
+    if not facts or _get_fact_path(callee) in relations.facts:
+        return facts != set()
+    # No order of the messages lets a replica show an earlier input, and only that test finds it.
+    steps = relations.profiles[get_service_name(callee)].footprints[callee].steps
+    return any(isinstance(s, Read | PrefixRead) and s.lagging and not s.bookkeeping for s in steps)
 
 
 def iter_early_exclusions(
@@ -107,12 +112,28 @@ def _iter_pending_receivers(
         if channel.is_topic:
             for topic in list_relayed_topics(relations, channel.name):
                 yield from _list_with_callees(owner, owner.subscribers.get(topic, ()))
+                yield from _map_called_operations(relations, owner.service.name).get(topic, ())
         elif channel.name in owner.footprints:
             times = map_effect_times(operation)
             writes = (s for s in footprint.steps if isinstance(s, Write) and s.table == table)
             is_polled = operation.poll is not None and operation.poll.table == table
             if is_polled or any(times[write.index] < sends[-1].index for write in writes):
                 yield from _list_with_callees(owner, [channel.name])
+
+
+@derive_relation()
+def _map_called_operations(relations: Relations, service: str) -> Mapping[str, list[str]]:
+    """Return, by topic, the requests of `service` that the calls of a subscriber reach."""
+    called: dict[str, list[str]] = {}
+    footprints = relations.profiles[service].footprints
+    for request in (n for n, each in footprints.items() if each.is_request and each.written_tables):
+        names = [request]
+        for caller in (caller for name in names for caller in _iter_callers(relations, name)):
+            if caller.topic:
+                called.setdefault(caller.topic, []).append(request)
+            elif caller.name not in names:
+                names.append(caller.name)
+    return called
 
 
 def _list_with_callees(profile: ServiceProfile, operations: Iterable[str]) -> list[str]:

@@ -289,10 +289,13 @@ LINT_TEXTS = {
     "forwarded-sibling": LintText(
         ("recoverability",),
         "Two handlers get one message, at least one of them as the callee of a subscriber that "
-        "only forwards it. One changes a row that decides the work of the other.",
+        "forwards it. One changes a row or sends a provider key that decides the work of the "
+        "other, or tests a key of the other for `null`, which concerns every requirement. Or such "
+        "a callee erases a row that the publisher needs in a retry.",
         "Both callees insert the same inbox row, so only the first does its work.",
-        "Give each handler a row of its own, as by a literal in the key, or let one send the input "
-        "of the other. If either order is right, `accept` the finding.",
+        "Give each handler a row or key of its own, as by a literal in the key, or let one send "
+        "the input of the other. Publish after the last use of an erased row. If either order is "
+        "right, `accept` the finding.",
     ),
     "guarded-amount": LintText(
         ("recoverability",),

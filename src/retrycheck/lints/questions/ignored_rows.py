@@ -72,7 +72,7 @@ def _list_contender_fields(profile: ServiceProfile, name: str, update: Update) -
         isinstance(flow.resolve_binding(value), Constant) and columns[column].can_be_status
         for column, value in update.assignments.items()
     )
-    is_part = sets_status and fields and fields <= set(identity)
+    is_part = sets_status and not fields.isdisjoint(identity)
     return [field for field in identity if field not in fields] if is_part else []
 
 

@@ -1,5 +1,4 @@
 # A backfill overwrites the value of a newer event. Each identity and key has a tenant.
-# expected failure: a further field in each key hides the crossed copies
 # expect crm.backfill/race_freedom: not_proven
 topics:
   renamed:

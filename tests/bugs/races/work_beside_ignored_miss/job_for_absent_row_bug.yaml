@@ -1,5 +1,4 @@
 # The update can match no row, and the job that announces it is stored all the same.
-# expected failure: some lints do not take the insert of a job for a send
 # expect shop.change/race_freedom: not_proven
 topics:
   changes:
