@@ -23,9 +23,11 @@ from retrycheck.model.declarations import FieldType, Operation
 from retrycheck.model.expressions import (
     Binary,
     BindingMember,
+    Constant,
     Expired,
     Expression,
     InputField,
+    RowColumn,
     Unary,
 )
 from retrycheck.model.steps import (
@@ -34,6 +36,8 @@ from retrycheck.model.steps import (
     Lookup,
     Return,
     Step,
+    Update,
+    Write,
     get_expressions,
     iter_steps,
     map_steps,
@@ -47,6 +51,7 @@ from retrycheck.semantics.bounds.generated_keys import add_input_fields
 from retrycheck.semantics.properties.checks import build_checks, list_operations
 from retrycheck.semantics.properties.partial_paths import (
     TRUE,
+    Valuation,
     decide_condition,
     iter_valuations,
     substitute_variables,
@@ -170,11 +175,20 @@ def _remove_retention(slice_: Slice) -> Variant | None:
 
 
 def _iter_poller_priorities(slice_: Slice) -> Iterator[Variant]:
-    """Of two pollers that select one row, the baseline can run the one that has less work."""
+    """Of two pollers that select one row, the baseline can run the one that has less work.
+
+    A timer that only abandons needs neither variant, which a saga has for each phase. As the
+    contender, it takes a row from the worker in no complete total. As the worker, it loses nothing
+    that counts, once it has abandoned the checked input.
+    """
     consumers = build_checks(slice_).consumers.values()
     for worker, contender in permutations(consumers, 2):
         own, other = worker.operation.poll, contender.operation.poll
         if not (own and other and own.table == other.table and worker.is_covered):
+            continue
+        if _only_abandons(contender.operation, worker.operation) or _only_abandons(
+            worker.operation, slice_.operation
+        ):
             continue
         is_selected = substitute_variables(own.where or TRUE, {Expired(): TRUE})
         overlap = Binary("and", other.where or TRUE, is_selected)
@@ -193,14 +207,62 @@ def _iter_poller_priorities(slice_: Slice) -> Iterator[Variant]:
         )
 
 
+def _only_abandons(operation: Operation, poller: Operation) -> bool:
+    """Tell whether each write of `operation` makes its own row meet `abandoned` of `poller`."""
+    own, other = operation.poll, poller.poll
+    if not (own and other and other.abandoned and own.table == other.table):
+        return False
+    writes = [step for step in iter_steps(operation.steps) if isinstance(step, Write)]
+    return bool(writes) and all(
+        isinstance(step, Update)
+        and _names_selected_row(operation, step)
+        and decide_condition(poller, other.abandoned, _map_assigned_literals(step))
+        for step in writes
+    )
+
+
+def _names_selected_row(poller: Operation, step: Write) -> bool:
+    """The identity of a poller begins with the key of its table."""
+    key = tuple(map(InputField, poller.input.identity[: len(step.key)]))
+    return poller.poll is not None and step.table == poller.poll.table and step.key == key
+
+
+def _map_assigned_literals(step: Update) -> Valuation:
+    items = step.assignments.items()
+    return {RowColumn(name): value for name, value in items if isinstance(value, Constant)}
+
+
+def _has_only_own_marks(slice_: Slice, continuations: list[Operation]) -> bool:
+    """Tell whether the checked poller's input is abandoned whenever that of a continuation is."""
+    if (own := slice_.operation.poll) is None:
+        return False
+    for operation in (slice_.operation, *continuations):
+        poll = operation.poll
+        if poll is None or poll.table != own.table or poll.abandoned not in (None, own.abandoned):
+            return False
+        for step in iter_steps(operation.steps):
+            if isinstance(step, Return | Fail) and step.abandoned:
+                return False
+            if (
+                isinstance(step, Write)
+                and step.table == own.table
+                and not _names_selected_row(operation, step)
+            ):
+                return False
+    return True
+
+
 def _remove_abandonment(slice_: Slice) -> Variant | None:
     """A continuation that abandons a row even without a fault exempts every loss before it."""
 
     def remove_mark(step: Step) -> Step:
         return replace(step, abandoned=False) if isinstance(step, Return | Fail) else step
 
+    continuations = [peer for peer in slice_.peers if peer.name in slice_.continuations]
+    if _has_only_own_marks(slice_, continuations):
+        return None
     replaced = {}
-    for peer in (operation for operation in slice_.peers if operation.name in slice_.continuations):
+    for peer in continuations:
         poll = peer.poll and replace(peer.poll, abandoned=None)
         unmarked = replace(peer, poll=poll, steps=map_steps(peer.steps, remove_mark))
         if unmarked != peer:

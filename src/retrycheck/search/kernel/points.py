@@ -121,6 +121,7 @@ class Point(Record):
     | `assigns_values` | an upsert that has no `set` |
     | `always_changes` | a write that is work whenever it matches |
     | `dead_changes` | a list of conditions, each of which holds if it changes one dead column |
+    | `final_...` | a column, and a list of its values at which an update misses for good |
     | `result_parts` | a list of the positions at which an inserted key is the result of a call |
     | `handler_...` | the start of its `on_error`, and the number of locks around that |
     | `is_pause_point`, `leads_to_abandonment` | it is among `pause_points`, `abandoning_points` |
@@ -175,6 +176,8 @@ class Point(Record):
     assigns_values: bool
     always_changes: bool
     dead_changes: int
+    final_column: int
+    final_values: int
     skips_unchanged: bool
     can_replace: bool
     can_miss: bool

@@ -8,6 +8,7 @@ from retrycheck.search.kernel.tables import NONE, Call, Outcome, RaceStep, Step,
 from retrycheck.search.lowering.builders import ListBuilder, Numbering, TableBuilder, ValueCodec
 from retrycheck.search.lowering.dead_values import Relevance, find_relevance
 from retrycheck.search.lowering.entries import Entries
+from retrycheck.search.lowering.final_misses import FinalMisses
 from retrycheck.search.lowering.other_rows import describe_other_rows
 from retrycheck.search.lowering.private_calls import find_private_targets
 from retrycheck.search.lowering.relaxation import find_permanent_tables, find_plain_leases
@@ -93,6 +94,7 @@ class LoweringContext:
         }
         self.counted_topics = {s.topic for s in steps if isinstance(s, syntax.Publish) and s.counts}
         self.plain_leases = find_plain_leases(steps)
+        self.final_misses = FinalMisses(slice_, self.checks)
         self.private_targets = find_private_targets(slice_, self.checks)
 
     def list_steps(self, operation: Operation) -> list[syntax.Step]:

@@ -211,6 +211,13 @@ class PointLowering:
         )
         if isinstance(step, syntax.Update):
             members["assignments"] = self._lower_columns(step, step.assignments)
+            miss = context.final_misses.find_final_miss(self._operation, step)
+            if miss and not (point.needs_snapshot or point.is_serializable):
+                columns = list(context.slice.tables[step.table].columns)
+                members["final_column"] = columns.index(miss.column)
+                members["final_values"] = context.lists.add_list(
+                    map(context.codec.encode_value, miss.values)
+                )
         elif isinstance(step, syntax.Insert):
             table = context.slice.tables[step.table]
             values = dict.fromkeys(table.columns, Constant(None)) | step.values

@@ -10,18 +10,21 @@ from retrycheck.semantics.execution.providers import get_provider, is_keyed_call
 from retrycheck.semantics.properties.checks import Checks, list_operations
 from retrycheck.slices.slices import Slice
 
-# The other monitors judge a call by the time at which it is sent.
 _COVERED_MONITORS = ("idempotency", "recoverability", "invariants")
 
 
-def find_private_targets(slice_: Slice, checks: Checks) -> set[str]:
-    """Return the targets whose calls are all private.
+def can_move_steps(slice_: Slice, checks: Checks) -> bool:
+    """Tell whether no monitor judges a call or a miss by its time, as that of a rejection does.
 
     Without pollers and continuations, no attempt is left behind, and the gain is small.
     """
-    if slice_.composition or not checks.consumers or checks.monitor not in _COVERED_MONITORS:
-        return set()
-    if checks.denied_steps:  # A rejection is judged by the work at the attempt's last decision.
+    is_covered = checks.monitor in _COVERED_MONITORS and not checks.denied_steps
+    return is_covered and bool(checks.consumers) and slice_.composition is None
+
+
+def find_private_targets(slice_: Slice, checks: Checks) -> set[str]:
+    """Return the targets whose calls are all private."""
+    if not can_move_steps(slice_, checks):
         return set()
     calls, excluded = defaultdict[str, list[Call]](list), set(checks.stateful_targets)
     members = list_result_members(slice_)

@@ -162,6 +162,19 @@ def _has_deadlock(expander: Expander) -> bool:
 
 
 @compiled
+def _keep_urgent_actor(expander: Expander) -> bool:
+    """Return whether an attempt is urgent. If so, only its moves stay enabled."""
+    for index in range(expander.actor_count):
+        first, enabled = expander.enabled_moves[0], expander.enabled_moves[index]
+        if expander.machine.memo.moves[enabled.first_move].is_urgent:
+            first.actor, first.slot = enabled.actor, enabled.slot
+            first.first_move, first.stop_move = enabled.first_move, enabled.stop_move
+            expander.actor_count = 1
+            return True
+    return False
+
+
+@compiled
 def collect_enabled_moves(expander: Expander, skips_equal_slots: bool) -> bool:
     """Find the moves in the state `Dictionary.codes`, and return whether one is a violation."""
     machine, scenario = expander.machine, expander.machine.scenario
@@ -211,8 +224,9 @@ def collect_enabled_moves(expander: Expander, skips_equal_slots: bool) -> bool:
         previous_code = codes[slot]
     if machine.model.can_deadlock and not scenario.is_baseline:
         is_violation |= _has_deadlock(expander)
+    is_urgent = machine.model.has_final_misses and not is_violation and _keep_urgent_actor(expander)
     if has_input_moves:
-        for index in range(scenario.input_count):
+        for index in range(0 if is_urgent else scenario.input_count):
             if has_bit(scenario.active_inputs, index):
                 is_violation |= _add_moves(expander, index, free_slot, codes, nodes)
         for index in range(scenario.input_count):

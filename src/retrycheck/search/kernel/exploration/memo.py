@@ -176,7 +176,7 @@ def _compute_moves(machine: Machine, actor: int) -> int:
     """Interpret every path of `actor` in the current state, and return the leaf of the moves."""
     transition, first_move, has_path = machine.transition, machine.memo.move_count, True
     transition.reads.count = transition.choices.count = violation_bit = 0
-    transition.awaited_name = NULL
+    transition.awaited_name, transition.is_urgent = NULL, False
     if not machine.scenario.are_inputs_related:
         bind_inputs(machine, machine.scenario.bound_arisen)
     while has_path:
@@ -204,6 +204,7 @@ def _compute_moves(machine: Machine, actor: int) -> int:
         has_path = select_next_path(machine)
     if machine.memo.move_count > first_move:
         machine.memo.moves[first_move].awaited_name = transition.awaited_name
+        machine.memo.moves[first_move].is_urgent = transition.is_urgent
     move_range = first_move << _LEAF_COUNT_BITS | machine.memo.move_count - first_move
     return ~(move_range << 1 | violation_bit)
 

@@ -24,11 +24,11 @@ The total of idempotency only grows, and is the same at the end. The fused searc
 needs no argument.
 """
 
-from retrycheck.search.kernel.accessors import is_exact, is_relaxed
+from retrycheck.search.kernel.accessors import is_exact, is_fused, is_relaxed
 from retrycheck.search.kernel.enums import Application
 from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.points import Point, PointKind
-from retrycheck.search.kernel.tables import CallFlag
+from retrycheck.search.kernel.tables import NONE, Call, CallFlag
 from retrycheck.search.kernel.terms import NULL, Tag, get_element, get_elements, make_value
 from retrycheck.search.kernel.values import are_equal, has_null_key
 from retrycheck.search.native.primitives import compiled
@@ -56,6 +56,28 @@ def can_send_eagerly(machine: Machine, point: Point) -> bool:
     for index in range(transition.choice_index):
         deviation_count += transition.choices.words[2 * index] != 0
     return deviation_count <= _MAX_DEVIATION_COUNT
+
+
+@compiled
+def has_redundant_faults(machine: Machine, call: Call) -> bool:
+    """Return whether each fault of a call has the result of a crash before it, or after its reply.
+
+    A relaxed search offers those, so it spares the paths of a long block the others.
+    """
+    model, attempt = machine.model, machine.actor
+    send, lost = model.points[call.send_point], model.points[call.lost_point]
+    return (
+        is_relaxed(machine)
+        and is_eager_call(machine, send)
+        and lost.other_point == NONE
+        and not call.can_resend
+        and call.transient_points == 0
+        and model.call_flags[send.target] & CallFlag.IS_LATE == 0
+        and attempt.locks == NULL
+        and attempt.row_locks == NULL
+        and is_fused(machine)
+        and not (call.has_binding and (call.is_read_only or model.steps[send.step].is_bookkeeping))
+    )
 
 
 @compiled

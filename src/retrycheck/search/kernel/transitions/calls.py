@@ -11,7 +11,11 @@ from retrycheck.search.kernel.machine import Machine, StepMark
 from retrycheck.search.kernel.points import Point
 from retrycheck.search.kernel.races.copies import judge_overtaken_call, record_overwrite
 from retrycheck.search.kernel.races.monitor import record_race_step
-from retrycheck.search.kernel.reductions.eager_calls import check_repeat, get_sender
+from retrycheck.search.kernel.reductions.eager_calls import (
+    check_repeat,
+    get_sender,
+    has_redundant_faults,
+)
 from retrycheck.search.kernel.tables import (
     NONE,
     Call,
@@ -88,7 +92,7 @@ from retrycheck.search.native.primitives import compiled, inlined
 @compiled
 def allows_call_faults(machine: Machine, call: Call, is_unapplied: bool) -> bool:
     """`is_unapplied` tells that the fault leaves the call without an effect."""
-    if call.is_generator or call.is_oracle:
+    if call.is_generator or call.is_oracle or has_redundant_faults(machine, call):
         return False
     if not machine.scenario.is_baseline:
         return not have_faults_stopped(machine)

@@ -19,6 +19,7 @@ from retrycheck.search.kernel.races.monitor import (
     record_race_statement,
     report_late_claim,
 )
+from retrycheck.search.kernel.reductions.final_misses import record_miss
 from retrycheck.search.kernel.tables import NONE, Monitor, get_list
 from retrycheck.search.kernel.terms import (
     FALSE,
@@ -383,6 +384,8 @@ def run_statement(machine: Machine, point: Point) -> None:
         report_late_claim(machine, point.step)
     if not is_running(machine):
         return
+    if not is_match:
+        record_miss(machine, point)
     if history != NULL:
         store_key_history(machine, history, is_match)
     is_unique = machine.model.tables[point.target].is_unique

@@ -87,7 +87,11 @@ from retrycheck.search.kernel.enums import ACTION_WORD_COUNT, ActionKind, Delive
 from retrycheck.search.kernel.machine import Machine, StepMark
 from retrycheck.search.kernel.points import Point, PointKind, ReplyKind
 from retrycheck.search.kernel.races.monitor import has_open_skip, judge_skips, record_race_step
-from retrycheck.search.kernel.reductions.eager_calls import can_send_eagerly, is_eager_call
+from retrycheck.search.kernel.reductions.eager_calls import (
+    can_send_eagerly,
+    has_redundant_faults,
+    is_eager_call,
+)
 from retrycheck.search.kernel.tables import NONE, Monitor, Reduction, get_list
 from retrycheck.search.kernel.terms import FALSE, NULL, Tag, make_number, make_value
 from retrycheck.search.kernel.transitions.attempts import (
@@ -507,6 +511,8 @@ def _is_eager(machine: Machine) -> bool:
 def _needs_crash(machine: Machine) -> bool:
     """Return whether a crash before an eager step can lead further than one after it."""
     model, point = machine.model, machine.model.points[machine.actor.point]
+    if point.kind == PointKind.REPLY and has_redundant_faults(machine, model.calls[point.target]):
+        return False
     is_recorded = point.kind == PointKind.REPLY or point.is_rejected or model.can_abandon
     is_needed = not is_relaxed(machine) or (model.has_recovery and is_recorded)
     is_needed = (is_needed or point.kind == PointKind.SEND) and not machine.scenario.is_baseline
