@@ -155,10 +155,10 @@ def test_edit_repeats_only_the_analysis_of_the_channels_downstream(edge_counts):
     base = ModelIndex(load_model(document, loader))
     edge_counts.clear()
     document["services"]["relay_0"]["operations"]["relay"]["steps"][0]["values"] = values | {
-        "amount": 1
+        "id": "input.ref"
     }
     ModelIndex(load_model(document, loader), previous=base)
-    assert edge_counts == [3]
+    assert edge_counts == [1]
 
 
 def test_edit_that_keeps_the_sends_repeats_no_fixpoint(edge_counts):

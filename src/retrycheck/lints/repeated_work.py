@@ -383,6 +383,11 @@ def _map_used_fields(work: Work) -> dict[str, TracedValue]:
 
 def is_same_work(original: Work, repeat: Work) -> bool:
     """Tell whether two works with one label have equal arguments, and only their keys differ."""
+    if (
+        len({_format_key_literals(w.site.attempt.flow, w.site.step) for w in (original, repeat)})
+        > 1
+    ):
+        return False
     numbers = _collect_renumbered_names(original, repeat)
     own, other = (
         {
@@ -397,7 +402,6 @@ def is_same_work(original: Work, repeat: Work) -> bool:
         own.keys() == other.keys()
         and all(_is_same_value(own[name], other[name]) for name in own)
         and (bool(own) or steps[0] is steps[1])
-        and collect_key_literals(steps[0]) == collect_key_literals(steps[1])
         and not any(map(_is_counter, (original, repeat)))
         and not have_different_sends(original.site, repeat.site)
     )

@@ -39,7 +39,6 @@ from retrycheck.lints.attempts import (
     Attempt,
     Row,
     StepInstance,
-    iter_called_sites,
     iter_reached_sites,
     list_tests,
 )
@@ -54,9 +53,9 @@ from retrycheck.lints.fan_out import (
 )
 from retrycheck.lints.payments import iter_provider_switches
 from retrycheck.lints.relays import get_outcomes
-from retrycheck.lints.repeated_jobs import list_subscribers
 from retrycheck.lints.repeated_work import (
     Repeat,
+    StoredKey,
     Target,
     Work,
     can_be_same_work,
@@ -77,6 +76,16 @@ from retrycheck.lints.repeated_work import (
     settle_repeat,
 )
 from retrycheck.lints.return_paths import ANY_FIELD, map_field_sources
+from retrycheck.lints.sent_inputs import (
+    InputShape,
+    SenderSummary,
+    collect_accessed_tables,
+    describe_input,
+    is_sent_on,
+    iter_path_sends,
+    list_sends,
+    summarize_sender,
+)
 from retrycheck.lints.successors import (
     Successor,
     collect_timed_tables,
@@ -85,6 +94,7 @@ from retrycheck.lints.successors import (
     list_callers,
 )
 from retrycheck.lints.version_guards import is_column, is_increment, list_guards
+from retrycheck.model.declarations import External
 from retrycheck.model.expressions import Binary, BindingMember, Constant
 from retrycheck.model.steps import (
     Call,
@@ -97,11 +107,11 @@ from retrycheck.model.steps import (
     get_step_target,
     iter_steps,
 )
+from retrycheck.relations.collisions import is_key_stored
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.relays import list_source_channels
 from retrycheck.relations.traced_relations import derive_trace
-from retrycheck.relations.views import derive_relation
 from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard, HazardKind, merge_hazards
@@ -116,6 +126,13 @@ class _RowSearch(NamedTuple):
     step_index: int
     names: tuple[str, ...]
     timed_names: frozenset[str]
+
+
+class _Settlement(NamedTuple):
+    """The resends work on `targets`. That holds if no sender accesses one of `tables`."""
+
+    targets: frozenset[Target]
+    tables: frozenset[tuple[str, str]]
 
 
 def iter_resends(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
@@ -153,7 +170,7 @@ class _Resends:
         indexes = after_timeout - after_timeout.intersection(*after_replies)
         indexes.update(step.index for step in iter_steps(call.on_timeout or ()))
         cause = f"If its call of {call.target} times out, the first send can have taken effect"
-        for send in _list_sends(attempt):
+        for send in list_sends(attempt):
             # The slice has both of two calls of externals.
             is_hidden = call.calls_operation or not _calls_external(send)
             if send.step.index in indexes and is_hidden and self._map_work(send):
@@ -188,6 +205,9 @@ class _Resends:
         channel = footprints[name].input_channel
         for sent in list_source_channels(relations, channel) if timed - {name} else ():
             for sender in list_callers(relations, sent):
+                summary = summarize_sender(relations, sender, sent, channel)[None]
+                if not _can_give_hazard(relations, search, summary, self.failed):
+                    continue
                 failed = frozenset(self.failed)
                 found = _check_sender(relations, search, sent, sender, failed)
                 self.failed.update(found["failed"])
@@ -197,7 +217,7 @@ class _Resends:
         """Compare the first sends on the path to `attempt` with those that its write enables."""
         write = StepInstance(attempt, attempt.flow.steps[search.step_index])
         start, timed = write.list_path()[0], search.timed_names
-        sends = _list_sends(start.attempt, get_step_target(write.step))
+        sends = list_sends(start.attempt, get_step_target(write.step))
         firsts = [send for send in sends if send.attempt.flow.can_both_run(start.step, send.step)]
         for successor in iter_successors(write, search.names, timed) if firsts else ():
             if successor.is_timed or (attempt.source is None and self._can_resend(successor)):
@@ -268,7 +288,7 @@ class _Resends:
         self, write: StepInstance, firsts: list[StepInstance], successor: Successor, timed: Set[str]
     ) -> Iterator[Hazard]:
         row, attempts, sender = write.get_row(), successor.attempts, successor.attempts[-1]
-        for second in (send for send in _list_sends(sender, row.table) if _needs_row(send, row)):
+        for second in (send for send in list_sends(sender, row.table) if _needs_row(send, row)):
             target = get_step_target(second.step)
             cause = f"If {sender.name} sends to {target}, the first send can have taken effect"
             for first in firsts:
@@ -323,10 +343,11 @@ class _Resends:
             return {}, {}
         if not can_fan_out(first, is_relayed=False):
             # If the writer gets its input from `first`, its work is among the originals.
-            own_work = self._map_local_work(write.attempt) if first == write.list_path()[0] else {}
+            is_own = write.attempt.source is not None and first == write.list_path()[0]
+            own_work = self._map_local_work(write.attempt) if is_own else {}
             works = (work for group in repeats.values() for work in group)
             if all(get_step_target(work.site.step) in self.failed for work in works) or (
-                _is_deduplicated(own_work, repeats, self.failed)
+                _is_deduplicated(self._relations.externals, own_work, repeats, self.failed)
             ):
                 return {}, {}
             targets = frozenset(map(get_label_target, repeats))
@@ -370,7 +391,7 @@ class _Resends:
         return self._follows_itself(write, successor) and not any(counts)
 
 
-@derive_trace(level=WORK_LEVEL)
+@derive_trace(level=WORK_LEVEL + 2)
 def _check_sender(
     relations: Relations, search: _RowSearch, sent: Channel, sender: str, failed: frozenset[str]
 ) -> Mapping[str, Any]:
@@ -378,37 +399,74 @@ def _check_sender(
 
     An edit of one sender of a topic thus repeats no trace of another.
     """
-    resends = _Resends(relations, relations.profiles[get_service_name(search.name)])
+    profile = relations.profiles[get_service_name(search.name)]
+    resends, channel = _Resends(relations, profile), profile.footprints[search.name].input_channel
     resends.failed.update(failed)
-    attempts = list(_iter_sent_attempts(Attempt(relations, sender), sent, search.name))
-    hazards = [hazard for each in attempts for hazard in resends.iter_write_resends(search, each)]
+    summary = summarize_sender(relations, sender, sent, channel)[None]
+    settled = _map_settled_shapes(relations, search, summary)
+    hazards, checked = list[Hazard](), set[tuple[int, InputShape]]()
+    sends = iter_path_sends(
+        Attempt(relations, sender), sent, channel, settled.keys() == summary.shapes
+    )
+    for send in (each for each in sends if is_sent_on(each, channel)):
+        # For a settled input, only the other sends count, which no relay changes.
+        key = send.list_path()[0].step.index, describe_input(send)
+        if key in checked:
+            continue
+        for attempt in send.attempt.list_named_receivers(send.step, [search.name]):
+            checked.update([key] if key[1] in settled else ())
+            hazards += resends.iter_write_resends(search, attempt)
     return {"hazards": merge_hazards(hazards), "failed": resends.failed - failed}
 
 
-def _iter_sent_attempts(source: Attempt, sent: Channel, name: str) -> Iterator[Attempt]:
-    """Yield the attempts of `name` that `source` begins on `sent`, also through relays."""
-    relations = source.relations
-    channel = relations.profiles[get_service_name(name)].footprints[name].input_channel
-    relayed = list_source_channels(relations, channel)[1:]
-
-    def list_senders(site: StepInstance) -> list[Attempt]:
-        names = _list_relaying_subscribers(relations, get_step_target(site.step), channel)[None]
-        return site.attempt.list_named_receivers(site.step, names)
-
-    starts = (StepInstance(source, s) for s in source.profile.footprints[source.name].sends[sent])
-    for site in iter_reached_sites(starts, lambda site: _is_sent_on(site, relayed), list_senders):
-        if _is_sent_on(site, [channel]):
-            yield from site.attempt.list_named_receivers(site.step, [name])
+def _map_settled_shapes(
+    relations: Relations, search: _RowSearch, summary: SenderSummary
+) -> dict[InputShape, _Settlement]:
+    found = ((s, _settle_input(relations, search, s).get(None)) for s in summary.shapes)
+    return {s: each for s, each in found if each and each.tables.isdisjoint(summary.tables)}
 
 
-@derive_relation()
-def _list_relaying_subscribers(
-    relations: Relations, topic: str, channel: Channel
-) -> Mapping[None, list[str]]:
-    """Return the subscribers of `topic` that send on `channel`, or on a topic relayed to that."""
-    channels = list_source_channels(relations, channel)
-    senders = {name for each in channels for name in list_callers(relations, each)}
-    return {None: [name for name in list_subscribers(relations, topic) if name in senders]}
+def _can_give_hazard(
+    relations: Relations, search: _RowSearch, summary: SenderSummary, failed: Set[str]
+) -> bool:
+    """The resend for a settled input can only repeat another send, or replace its provider."""
+    settled = _map_settled_shapes(relations, search, summary)
+    resent = frozenset[Target]().union(*(each.targets for each in settled.values()))
+    if len(settled) < len(summary.shapes) or (resent and summary.is_wide):
+        return True
+    has_provider = any(not service for service, _ in summary.targets)
+    return any(
+        (service, name) in summary.targets or (has_provider and not service)
+        for service, name in resent
+        if name not in failed
+    )
+
+
+@derive_trace(level=WORK_LEVEL + 1)
+def _settle_input(
+    relations: Relations, search: _RowSearch, shape: InputShape
+) -> Mapping[None, _Settlement]:
+    """An input is settled if the writer's own work deduplicates each timed resend for it.
+
+    The send that begins it then gives no hazard. The mapping is empty for any other input.
+    """
+    attempt = Attempt(relations, search.name, dict(shape.fields))
+    write, own_work = (
+        StepInstance(attempt, attempt.flow.steps[search.step_index]),
+        _map_local_work(attempt),
+    )
+    targets = set[Target]()
+    for successor in iter_successors(write, search.names, search.timed_names):
+        sends = list_sends(successor.attempts[-1], get_step_target(write.step))
+        for send in sends if successor.is_timed else ():
+            if can_fan_out(send, is_relayed=False):
+                return {}
+            repeats = _map_sent_work(send)
+            if not _is_deduplicated(relations.externals, own_work, repeats, frozenset()):
+                return {}
+            targets.update(map(get_label_target, repeats))
+    tables = collect_accessed_tables(relations, (search.name, *search.names))
+    return {None: _Settlement(frozenset(targets), tables)}
 
 
 def _map_sent_work(
@@ -428,18 +486,32 @@ def _map_sent_work(
 
 
 def _map_local_work(attempt: Attempt) -> _Works:
-    return map_work(iter_called_sites(attempt)) if attempt.source else {}
+    """Return the work of `attempt`, of its callees and of its jobs."""
+    sites = list_work_sites(attempt)
+    return map_work(
+        iter_reached_sites(
+            sites, lambda s: not isinstance(s.step, Publish), list_sites=list_work_sites
+        )
+    )
 
 
-def _is_deduplicated(originals: _Works, repeats: _Works, failed: Set[str]) -> bool:
+def _is_deduplicated(
+    externals: Mapping[str, External], originals: _Works, repeats: _Works, failed: Set[str]
+) -> bool:
     """Tell whether each of `repeats` shares a key with an original, and has none that expires.
 
     Further originals then count only if they share one of its keys too, which is as permanent.
     """
-    return bool(originals) and all(
+
+    def is_stored(key: StoredKey) -> bool:
+        """The key of a provider that stores none counts only between first attempts."""
+        return key.holder[0] != "external" or is_key_stored(externals[key.holder[1]])
+
+    return all(
         not any(key.retention for key in collect_keys(work.site))
         and any(
-            pair.shared_keys for pair in iter_repeats(originals, {label: [work]}, can_be_same_work)
+            any(map(is_stored, pair.shared_keys))
+            for pair in iter_repeats(originals, {label: [work]}, can_be_same_work)
         )
         for label, group in repeats.items()
         for work in group
@@ -463,23 +535,8 @@ def _can_replace_work(original: Work, repeat: Work) -> bool:
     return (has_same_names and _calls_external(repeat.site)) or can_be_same_work(original, repeat)
 
 
-def _is_sent_on(site: StepInstance, channels: list[Channel]) -> bool:
-    return is_send(site.step) and get_output_channel(site.step) in channels
-
-
 def _calls_external(site: StepInstance) -> bool:
     return isinstance(site.step, Call) and not site.step.calls_operation
-
-
-def _list_sends(attempt: Attempt, own_table: str = "") -> list[StepInstance]:
-    """Return the publishes, the calls, and the inserts of a job other than into `own_table`."""
-    return [
-        site
-        for site in attempt.list_sites()
-        if is_send(step := site.step)
-        or isinstance(step, Call)
-        or (isinstance(step, Insert) and step.table != own_table and attempt.list_receivers(step))
-    ]
 
 
 def _list_row_sends(profile: ServiceProfile, name: str, table: str) -> list[Publish | Call]:

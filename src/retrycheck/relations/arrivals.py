@@ -328,6 +328,10 @@ class ArrivalIndex:
         self._offsets = dict(zip(self._groups.values(), accumulate(sizes, initial=0), strict=False))
         self.local_bits = _join_bits(g.local_bits << offset for g, offset in self._offsets.items())
 
+    def get_channel_bits(self, channel: Channel) -> int:
+        group = self._groups.get(channel)
+        return ((1 << len(group.arrivals)) - 1) << self._offsets[group] if group else 0
+
     def summarize_arrivals(self, arrivals: Iterable[Arrival]) -> tuple[int, Conflicts]:
         """Return the bits of `arrivals`, and of those that conflict with one."""
         members = defaultdict[Channel | None, list[Arrival]](list)

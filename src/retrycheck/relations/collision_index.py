@@ -57,22 +57,42 @@ class CollisionIndex:
             self._comparisons[target] = create_comparison(views.get_view(target), target)
             yield
         comparisons = {t: c for t in sorted(targets, key=repr) if (c := self._comparisons[t])}
-        starts = {target: comparison.starts for target, comparison in comparisons.items()}
         collisions: dict[Target, Any] = dict.fromkeys(targets)
+        while comparisons:
+            comparisons = yield from self._compare_targets(views, comparisons, collisions)
+        for target, subjects in views.subjects.items():
+            for source in subjects.union(views.channels[target]):
+                self._dependents.setdefault(source, set()).add(target)
+        return collisions
+
+    def _compare_targets(
+        self,
+        views: TargetViews,
+        comparisons: dict[Target, Comparison],
+        collisions: dict[Target, Any],
+    ) -> Generator[None, None, dict[Target, Comparison]]:
+        """Add the results to `collisions`, or else return the comparisons that replace these."""
+        starts = {target: comparison.starts for target, comparison in comparisons.items()}
+        refinements: dict[Target, Comparison] = {}
         for item in iter_value_flows(views, starts, self._groups):
             yield
             if item is None:
                 continue
             target, flow = item
+            comparison = comparisons[target]
+            if (
+                flow is not None
+                and isinstance(comparison, IdentityComparison)
+                and (refinement := comparison.find_refinement(views.get_view(target), flow))
+            ):
+                refinements[target] = refinement
+                continue
             with contextlib.suppress(WorkLimitError), limit_work(_MAX_COMPARISON_COUNT):
                 if flow is not None:
-                    collisions[target] = comparisons[target].find_collisions(flow)
+                    collisions[target] = comparison.find_collisions(flow)
                     continue
-            collisions[target] = comparisons[target].assume_collisions()
-        for target, subjects in views.subjects.items():
-            for source in subjects.union(views.channels[target]):
-                self._dependents.setdefault(source, set()).add(target)
-        return collisions
+            collisions[target] = comparison.assume_collisions()
+        return refinements
 
     def _collect_dependents(self, sources: Iterable[Subject | Target]) -> set[Target]:
         return set[Target]().union(*filter(None, map(self._dependents.get, sources)))

@@ -1,15 +1,16 @@
 """What one service contributes to the relations between services, and their union over a model."""
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
 
 from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.republished_fields import Republication, list_relay_targets
 from retrycheck.model.declarations import Message
+from retrycheck.model.expressions import Constant, iter_nodes
 from retrycheck.model.linking.indexes import update_entries
-from retrycheck.model.steps import Call, Publish
+from retrycheck.model.steps import Call, Publish, get_expressions
 from retrycheck.relations.collisions import ProviderKey, SentMessage
 from retrycheck.relations.looked_up_keys import find_resolution
 from retrycheck.relations.profiles import ServiceProfile
@@ -38,6 +39,7 @@ class Contributions(NamedTuple):
     upstream_operations: Mapping[Channel, dict[str, list[UpstreamOperation]]]
     forwards: Mapping[str, dict[str, list[Republication]]]
     relays: Mapping[tuple[str, bool], dict[str, list[str]]]
+    tested_words: Mapping[str, dict[str, bool]]
     null_tests: Mapping[str, dict[str, list[tuple[str, str]]]]
     send_summaries: Mapping[Channel, dict[str, list[SendSummary]]]
 
@@ -84,6 +86,7 @@ def _collect_values(profile: ServiceProfile) -> dict[tuple[str, Any], Any]:
     for name, operation in profile.service.operations.items():
         footprint = profile.footprints[name]
         values["callees", name] = tuple(footprint.callees)
+        values.update((("tested_words", w), True) for w in _iter_tested_words(profile, name))
         for channel, upstream_operation in iter_upstream_operations(profile, name):
             values["upstream_operations", channel].append(upstream_operation)
         for key in profile.provider_keys[name]:
@@ -124,3 +127,12 @@ def _collect_values(profile: ServiceProfile) -> dict[tuple[str, Any], Any]:
                 if isinstance(step, Call) and step.compensates:
                     values["compensators", step.target] = True
     return {key: value for key, value in values.items() if value}
+
+
+def _iter_tested_words(profile: ServiceProfile, name: str) -> Iterator[str]:
+    flow, poll = profile.get_data_flow(name), profile.service.operations[name].poll
+    steps = (step for step in flow.steps if not isinstance(step, Call | Publish))
+    expressions = [expression for step in steps for expression in get_expressions(step)]
+    for node in iter_nodes([*expressions, *([poll.where] if poll and poll.where else ())]):
+        if isinstance(node, Constant) and isinstance(node.value, str):
+            yield node.value

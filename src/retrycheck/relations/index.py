@@ -129,6 +129,7 @@ class ModelIndex:
             relays=_update_values(
                 old.relays, changed["relays"], lambda key: _join_values(parts.relays, key) or None
             ),
+            tested_words=parts.tested_words,
             null_tests=_update_values(old.null_tests, changed["null_tests"], self._find_null_tests),
             send_summaries=_update_values(
                 old.send_summaries,

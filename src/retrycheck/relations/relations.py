@@ -35,6 +35,7 @@ class Relations(NamedTuple):
     operation that calls another. `calling_services` has, by external, those that send it a key.
     `forwarded_topics` has, by topic, the publishes of its subscribers that only inboxes guard.
     `forwarding_cycles` maps each topic on a cycle of those to its sorted component.
+    `tested_words` has the services with each string literal that a step other than a send has.
     `null_tests` maps a topic without sources, and a field, to a subscriber that tests it.
     `relays` has, by topic, those downstream (`True`) or upstream of a forwarding subscriber.
     """
@@ -61,6 +62,7 @@ class Relations(NamedTuple):
     forwarded_topics: Mapping[str, frozenset[Republication]]
     forwarding_cycles: Mapping[str, tuple[str, ...]]
     relays: Mapping[tuple[str, bool], list[str]]
+    tested_words: Mapping[str, Collection[str]]
     null_tests: Mapping[str, dict[str, str]]
     send_summaries: Mapping[Channel, list[SendSummary]]
     callees: Mapping[str, tuple[str, ...]]

@@ -11,7 +11,14 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from retrycheck.analysis.footprints import Channel
-from retrycheck.analysis.key_patterns import KeyPattern, Origin, can_name_one_entity, relate_keys
+from retrycheck.analysis.key_patterns import (
+    KeyPattern,
+    Origin,
+    can_name_one_entity,
+    iter_other_spellings,
+    relate_keys,
+)
+from retrycheck.analysis.terms import Term
 from retrycheck.model.declarations import MESSAGE_FIELD, External, Message
 from retrycheck.model.expressions import Constant, Expression, InputField
 from retrycheck.model.steps import Call
@@ -46,27 +53,57 @@ class _Field(NamedTuple):
 
 
 class IdentityComparison:
-    """Finds the operations that can send one identity with different fields."""
+    """Finds the operations that can send one identity with different fields.
+
+    A send whose identity has a literal that no other operation's can equal is *isolated*, as one of
+    `derive` is. Unless its input comes from that channel, it needs only the routes of its key, and
+    not those of each field. So these are followed only with `is_cyclic`.
+    """
 
     def __init__(
-        self, senders: Senders, channel: Channel, message: Message, sends: Sequence[SentMessage]
+        self,
+        senders: Senders,
+        channel: Channel,
+        message: Message,
+        sends: Sequence[SentMessage],
+        is_cyclic: bool = False,
     ) -> None:
         if message.has_separate_types and MESSAGE_FIELD not in message.identity:
             message = replace(message, identity=(*message.identity, MESSAGE_FIELD))
         self._channel, self._message, self._sends = channel, message, sends
         self._fields: list[_Field] = []
+        # The start of the key of each isolated send, and the collisions that it could have.
+        self._isolated = defaultdict[Route, list[IdentityCollision]](list)
+        self.starts: dict[Route, tuple[Term, ...]] = {}
         for unique_field, identity, fields in iter_determined_fields(message):
-            comparable = list_comparable_sends(sends, identity)
+            comparable = list_comparable_sends(sends, identity) if fields else []
+            isolated = set() if is_cyclic else _collect_isolated_indexes(comparable, identity)
+            key = tuple(map(InputField, identity))
+            for send in (comparable[index] for index in sorted(isolated)):
+                self.starts[start := _get_send_start(senders, send, identity, ())] = key
+                collisions = (IdentityCollision(send.operation, n, unique_field) for n in fields)
+                self._isolated[start] += collisions
+            comparable = [send for index, send in enumerate(comparable) if index not in isolated]
             for field in fields if comparable else ():
-                starts = [_get_send_start(senders, send, identity, field) for send in comparable]
-                received = Route("", 0, tuple(map(InputField, identity)), (InputField(field),))
+                starts = [_get_send_start(senders, send, identity, (field,)) for send in comparable]
+                received = Route("", 0, key, (InputField(field),))
                 self._fields.append(_Field(field, unique_field, starts, received))
-        self.starts = {start: each.received.key for each in self._fields for start in each.starts}
+                self.starts |= dict.fromkeys(starts, key)
         self._step_starts = defaultdict[tuple[str, int], list[Route]](list)
         for start in self.starts:
             self._step_starts[start.operation, start.step_index].append(start)
+        self._cyclic: IdentityComparison | None = None
         # The last result of `_compare_sends`, and its argument.
         self._compared: tuple[list[bool], dict[IdentityCollision, str]] | None = None
+
+    def find_refinement(self, senders: Senders, flow: ValueFlow) -> "IdentityComparison | None":
+        """Return a comparison that must replace this one, if an isolated send is on a cycle."""
+        if not any(flow.has_arrival_on(start, self._channel) for start in self._isolated):
+            return None
+        self._cyclic = self._cyclic or IdentityComparison(
+            senders, self._channel, self._message, self._sends, is_cyclic=True
+        )
+        return self._cyclic
 
     def find_collisions(self, flow: ValueFlow) -> dict[IdentityCollision, str]:
         collisions: dict[IdentityCollision, str] = {}
@@ -94,7 +131,7 @@ class IdentityComparison:
             IdentityCollision(start.operation, field.name, field.unique_field): UNKNOWN_PARTNER
             for field in self._fields
             for start in field.starts
-        }
+        } | {each: UNKNOWN_PARTNER for group in self._isolated.values() for each in group}
 
     def _iter_partners(self, flow: ValueFlow, field: _Field) -> Iterator[tuple[str, str]]:
         senders = [(start.operation, flow.get_origins(start)) for start in field.starts]
@@ -111,6 +148,23 @@ class IdentityComparison:
         for name, origins in senders:
             if receiver := flow.find_replacing_operation(origins, self._channel, field.received):
                 yield name, f"the sender of the input of {receiver}"
+
+
+def _collect_isolated_indexes(sends: list[SentMessage], identity: tuple[str, ...]) -> set[int]:
+    """Only a word isolates a send, and not one that spells a number, which it can equal."""
+
+    def describe_part(value: Expression) -> frozenset[Origin]:
+        word = value.value if isinstance(value, Constant) else None
+        if isinstance(word, str) and not list(iter_other_spellings(word)):
+            return frozenset([Origin("literal", word)])
+        return frozenset([_ANY_SOURCE])
+
+    patterns = [tuple(describe_part(send.values[name]) for name in identity) for send in sends]
+    return {
+        index
+        for index, partners in enumerate(list_partners(patterns, range(len(sends))))
+        if all(sends[other].operation == sends[index].operation for other in partners)
+    }
 
 
 def _is_remote(kind: ConflictKind) -> bool:
@@ -150,10 +204,10 @@ def _create_start(
 
 
 def _get_send_start(
-    senders: Senders, send: SentMessage, identity: tuple[str, ...], field: str
+    senders: Senders, send: SentMessage, identity: tuple[str, ...], fields: tuple[str, ...]
 ) -> Route:
-    key = tuple(send.values[name] for name in identity)
-    return _create_start(senders, send.operation, send.step_index, key, (send.values[field],))[None]
+    key, values = (tuple(send.values[name] for name in names) for names in (identity, fields))
+    return _create_start(senders, send.operation, send.step_index, key, values)[None]
 
 
 class KeyComparison:

@@ -269,6 +269,9 @@ class ValueFlow:
     def has_local_key(self, start: Route) -> bool:
         return bool(self.get_origins(start).arrivals & self._index.local_bits)
 
+    def has_arrival_on(self, start: Route, channel: Channel) -> bool:
+        return bool(self.get_origins(start).arrivals & self._index.get_channel_bits(channel))
+
     def is_within_limit(self, starts: Iterable[Route]) -> bool:
         """Tell whether a graph of `starts` alone would have been built."""
         graph = self._graph
