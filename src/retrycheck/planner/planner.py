@@ -35,6 +35,7 @@ from retrycheck.planner.typed_hazards import (
     FormState,
     FormUpdate,
 )
+from retrycheck.planner.unused_fields import PrunedModel, remove_unused_fields
 from retrycheck.premises.checks import Check, Layers, SharedSlice
 from retrycheck.premises.composed_checks import ComposedCheck
 from retrycheck.premises.contexts import (
@@ -222,6 +223,7 @@ class RunPlan:
     """The service plans of one run.
 
     `settling_ids` has the obligations that can settle a hazard, by the service of that hazard.
+    The model of `index` is that of `pruned`.
     """
 
     index: ModelIndex
@@ -231,6 +233,7 @@ class RunPlan:
     derivations: dict[str, Derivation] = field(default_factory=dict)
     settling_ids: dict[str, set[str]] = field(default_factory=dict)
     forms: tuple[FormState, ...] = (FormState(),) * len(FORMS)
+    pruned: PrunedModel | None = None
 
     def list_member_services(self, premise: Premise) -> Collection[str]:
         channel = premise.channel
@@ -284,6 +287,10 @@ class Planner:
         if len(self._service_plans) > self._used_plan_count + _MAX_SPARE_PLAN_COUNT:
             self._drop_spare_plans()
         parent = self._select_parent(model, options)
+        pruned = remove_unused_fields(
+            model, *(parent.pruned, parent.index.profiles) if parent else ()
+        )
+        model = pruned.model
         old_services = parent.index.model.services if parent else {}
         replaced = find_replaced_keys(old_services, model.services)
         for name in sorted(replaced & model.services.keys()):
@@ -317,6 +324,7 @@ class Planner:
             parent.derivations.copy(),
             parent.settling_ids.copy(),
             tuple(FormState(form.written, form.plan) for form in forms),
+            pruned,
         )
         # The contexts of `stale` are built again, and only the lints of the others in `names`.
         stale = model.services.keys() - (parent.services if parent.options == options else ())
@@ -525,7 +533,7 @@ def _build_draft(plan: RunPlan, name: str) -> _Draft:
 
 def _count_changes(plan: RunPlan, new: Model) -> tuple[int, bool]:
     """Return the number of declarations that differ or lack a plan, and whether facts differ."""
-    old = plan.index.model
+    old = plan.pruned.declared if plan.pruned else plan.index.model
     sections = ((old.services, new.services), (old.topics, new.topics))
     count = len(old.services) - len(plan.services)
     count += sum(len(find_replaced_keys(before, after)) for before, after in sections)
