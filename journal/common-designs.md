@@ -47,6 +47,19 @@ The times are single runs on a loaded machine. The last row is one condition in 
 
 The first version folded the insert for each poller that publishes, and removed that publish. A poller with further work then lost a hazard that the folded form had found, as the rewrite `read_before_update` showed. Only a pure relay is folded now.
 
+## Jobs that a field selects
+
+A handler is [split by a field](written-forms.md#a-field-in-place-of-messages) if its jobs share no work, or if their own writes meet. One audit insert before the branches therefore hid the faults of jobs that meet through a read: 19 of the 192 faulty models whose handlers can be merged.
+
+| Jobs with shared work are split if | Still proven | Split handlers in the company with flows, and in the independent one |
+|---|---|---|
+| Their own writes meet | 19 | 48 and 7 |
+| One also reads what the other writes | 9 | 48 and 7 |
+| One reads what the other reads or writes (chosen) | 5 | 48 and 7 |
+| No shared step has the target of an own step | 0 | 83 and 60 |
+
+Each split handler repeats the searches of its slices for each job, so the last option was not taken. Its cost in seconds was not measured.
+
 ## Tests
 
 `tests/bugs/test_design_rewrites.py`, whose long mode applies each rewrite to each faulty model.

@@ -29,6 +29,10 @@ PINNED_NAMES = {
         "scratch_row_read_back_bug message_with_identity_bug void_without_fact_bug"
     ),
     "write_outbox_with_delete": "payment_row_instead_of_status_bug locked_read_ignores_reply_bug",
+    "merge_jobs_behind_audit": (
+        "ship_cancelled_order_bug card_and_wallet_pay_one_order_bug delete_before_transition_bug "
+        "ship_after_check_no_write_bug"
+    ),
     "forward_behind_filter": (
         "echo_loop_bug erased_by_subscriber_bug provider_as_shared_mark_bug copy_in_callee_bug "
         "null_key_tested_elsewhere_bug adapter_hides_lints/shared_inbox_bug credit_net_of_fee_bug"
@@ -42,6 +46,13 @@ PINNED_NAMES = {
         "erased_by_subscriber_bug null_key_tested_elsewhere/forwarding_publisher_bug"
     ),
 }
+OPEN_MERGED_NAMES = (
+    "job_before_row_bug",
+    "job_before_status_bug",
+    "worker_inserts_late_bug",
+    "unique_fields_of_two_topics_bug",
+    "claim_released_early_bug",
+)
 
 
 def find_case_path(name):
@@ -54,7 +65,8 @@ def iter_parameters():
         pinned = list(map(find_case_path, names.split()))
         for path in list_case_paths() if IS_LONG_MODE else pinned:
             is_faulty = list_faulty_obligations(read_expected_verdicts(path), FAULTY_VERDICTS)
-            if is_faulty and "no_answer" not in path.parts:
+            is_open = rewrite == "merge_jobs_behind_audit" and path.stem in OPEN_MERGED_NAMES
+            if is_faulty and not is_open and "no_answer" not in path.parts:
                 name = f"{rewrite}-{path.parent.name}/{path.stem}"
                 yield pytest.param(rewrite, path, path in pinned, id=name)
 
@@ -79,6 +91,11 @@ def test_design_hides_no_fault(rewrite, path, is_pinned):
 
 
 @pytest.mark.xfail(strict=True, reason="The lints do not see the message behind such a call.")
-@pytest.mark.parametrize(("rewrite", "name"), [("forward_after_work", "echo_loop_bug")])
-def test_design_hides_no_open_fault(rewrite, name):
-    assert not is_wholly_proven(rewrite_case(rewrite, find_case_path(name)))
+def test_forwarding_after_other_work_hides_no_fault():
+    assert not is_wholly_proven(rewrite_case("forward_after_work", find_case_path("echo_loop_bug")))
+
+
+@pytest.mark.xfail(strict=True, reason="A handler is split only if the steps of its jobs meet.")
+@pytest.mark.parametrize("name", OPEN_MERGED_NAMES)
+def test_jobs_that_meet_elsewhere_hide_no_fault(name):
+    assert not is_wholly_proven(rewrite_case("merge_jobs_behind_audit", find_case_path(name)))

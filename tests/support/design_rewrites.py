@@ -5,6 +5,7 @@ Each rewrite edits a `Case` in place, and leaves a model to which it does not ap
 
 import json
 
+from tests.support.construct_rewrites import merge_handlers_by_field, merge_requests
 from tests.support.hiding_rewrites import move_steps_into_callee
 from tests.support.mutated_models import convert_to_list
 from tests.support.rewrites import add_flags, iter_blocks
@@ -140,3 +141,13 @@ def forward_from_other_service(case):
         case.document["services"][f"adapter_{index}"] = {"operations": {name: operation}}
         if f"{service}.{name}" in facts:
             facts[f"adapter_{index}.{name}"] = facts.pop(f"{service}.{name}")
+
+
+def merge_jobs_behind_audit(case):
+    """Let one handler choose among the jobs of several by a field, after a shared insert."""
+    names = set((merge_handlers_by_field(case) or merge_requests(case)).values())
+    for name in sorted(names):
+        operation, (service, _, short_name) = case.map_operations()[name], name.partition(".")
+        message = operation.get("request") or case.document["topics"]["merged_x"]
+        key = [f"input.{field}" for field in message["identity"]]
+        operation["steps"] = [_add_receipts(case, service, short_name, key), operation["steps"]]

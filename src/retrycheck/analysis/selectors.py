@@ -1,13 +1,13 @@
 """The field by which an operation chooses among several jobs, as `message` does for a topic."""
 
-from itertools import combinations
+from itertools import combinations, permutations
 from typing import NamedTuple
 
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.reachability import collect_reached_steps
 from retrycheck.model.declarations import FieldType, Operation
 from retrycheck.model.expressions import Binary, Constant, InputField
-from retrycheck.model.steps import Step, Update, get_step_target
+from retrycheck.model.steps import Lookup, PrefixRead, Read, Step, Update, get_step_target
 from retrycheck.model.type_channels import list_message_types
 
 # The target of a step, with a column if it is an update.
@@ -51,10 +51,11 @@ def _count_separate_jobs(
 ) -> int:
     """`paths` has the reached step indexes for each value. Return 0 for variants of one job.
 
-    Jobs that share a step are separate if their own steps meet on a target, and no shared step has
-    the target of an own step. Otherwise the shared step would conflict with itself. A step that
-    only stores the selector in a table of a shared step is part of that step. A column that a
-    shared step sets and no `if` tests, such as a timestamp, is no target.
+    Jobs that share a step are separate if their own steps meet, and no shared step has the target
+    of an own step. Otherwise the shared step would conflict with itself. They meet on a target, or
+    on a table or external that one of them reads. A step that only stores the selector in a table
+    of a shared step is part of that step. A column that a shared step sets and no `if` tests, such
+    as a timestamp, is no target.
     """
     work = {step.index: _collect_targets(step) for step in flow.steps if is_marked_as_work(step)}
     jobs = {frozenset(work.keys() & path) for path in paths}
@@ -73,8 +74,27 @@ def _count_separate_jobs(
     stamps = {t for index in shared for t in work[index] if t[1] not in tested}
     own = [{t for i in job - shared for t in work[i]} - stamps for job in jobs if job - shared]
     can_conflict = any(first & second for first, second in combinations(own, 2))
+    can_conflict = can_conflict or _meet_through_read(flow, paths, work.keys() - shared)
     is_mixed = any(work[index] & each for index in shared for each in own)
     return len(own) if not shared or (can_conflict and not is_mixed) else 0
+
+
+def _meet_through_read(flow: DataFlow, paths: list[set[int]], own_work: set[int]) -> bool:
+    """Tell whether a step that only one of two jobs has reads what one of the other uses."""
+    reads = {step.index: get_step_target(step) for step in flow.steps if _is_read(step)}
+    targets = {index: get_step_target(flow.steps[index]) for index in own_work} | reads
+    jobs = {frozenset(targets.keys() & path) for path in paths if path & own_work}
+    return any(
+        not {reads[i] for i in reads.keys() & first - second}.isdisjoint(
+            targets[index] for index in second - first
+        )
+        for first, second in permutations(jobs, 2)
+        if first & own_work != second & own_work
+    )
+
+
+def _is_read(step: Step) -> bool:
+    return isinstance(step, Read | PrefixRead | Lookup) or bool(getattr(step, "where", None))
 
 
 def _list_values(flow: DataFlow, field: InputField, kind: FieldType) -> tuple[str | bool, ...]:
