@@ -24,6 +24,7 @@ Attempts that do not start follow all others, in the order of their numbers.
 """
 
 from collections.abc import Sequence
+from functools import cached_property
 from itertools import combinations, pairwise, permutations
 
 from retrycheck.model.steps import Call, Write, iter_steps
@@ -109,6 +110,15 @@ class Executions(ExecutionEncoding):
         self.deadlock: Event | None = None
         self.end_of_faults = self.add_marker(0, 1)
         self.final = self.add_marker(0, _LAST_PHASE)
+
+    @cached_property
+    def hidden_outcomes(self) -> dict[tuple[int, int], Term]:
+        """By input and step index, the outcome that a fault of a query hides: see `Fallbacks`."""
+        return {
+            (index, step_index): self.terms.create_member([str(each.outcome) for each in labels])
+            for step_index, labels in self.problem.checks.fallback_outcomes.items()
+            for index in self.problem.monitored
+        }
 
     def _order_unstarted_runs(self, runs: list[AttemptRun]) -> None:
         """Nothing depends on their clocks, and fixing them spares the solver many models."""

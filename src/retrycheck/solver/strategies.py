@@ -11,15 +11,13 @@ from itertools import groupby, islice
 from operator import itemgetter
 from typing import Literal, NamedTuple
 
-from retrycheck.analysis.data_flows import get_data_flow
-from retrycheck.model.declarations import Operation
-from retrycheck.model.steps import Call, Write, get_expressions
-from retrycheck.schema.identity_memo import memoize_by_identity
+from retrycheck.model.steps import Call
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
 from retrycheck.solver.activities import Activity, is_write_committed
 from retrycheck.solver.choices import Choice
 from retrycheck.solver.executions import Executions
-from retrycheck.symbolic.records import Site
+from retrycheck.solver.stored_choices import map_storing_writes
+from retrycheck.symbolic.records import Send, Site
 from retrycheck.symbolic.terms import FALSE, TRUE, Term
 
 _CALL_FAULT_KINDS = ("is_transient", "is_lost", "is_reply_lost")
@@ -90,7 +88,7 @@ def list_copied_choices(
         return [choices[each] for each in sites if each in choices]
 
     if is_fault and not source.copies_faults:
-        return []
+        return _list_lasting_faults(executions, index, site)
     preferred: list[Choice] = []
     if isinstance(source.attempt, int):
         activities = [activities[source.attempt], *([] if is_fault else activities)]
@@ -109,7 +107,39 @@ def list_copied_choices(
             for each in executions.activities
             if each.run.operation is operation and each.input_index != index
         ]
-    return preferred + [choice for each in activities for choice in list_choices(each)]
+    choices = preferred + [choice for each in activities for choice in list_choices(each)]
+    hidden = executions.hidden_outcomes.get((index, site.step_index)) if is_outcome else None
+    if hidden is not None:
+        # Unless the worker has an answer, that of the baseline is the one that a fault has hidden.
+        choices.insert(len(preferred), Choice(_has_call_fault(executions, index, site), hidden))
+    return choices
+
+
+def _list_sends(executions: Executions, index: int, site: Site) -> list[Send]:
+    sends = (send for activity in executions.by_input[index] for send in activity.run.sends)
+    return [send for send in sends if send.step.index == site.step_index]
+
+
+def _has_call_fault(executions: Executions, index: int, site: Site) -> Term:
+    terms = executions.terms
+    return terms.disjoin(
+        *[
+            terms.conjoin(send.reply.condition, terms.disjoin(send.is_timed_out, send.is_transient))
+            for send in _list_sends(executions, index, site)
+        ]
+    )
+
+
+def _list_lasting_faults(executions: Executions, index: int, site: Site) -> list[Choice]:
+    """A complete baseline omits the work of a call that no attempt delivers, by the same fault."""
+    if not executions.problem.is_recoverability or site.kind not in ("is_lost", "is_transient"):
+        return []
+    terms, sends = executions.terms, _list_sends(executions, index, site)
+    if not (sends and sends[0].step.reconciles):
+        return []
+    faults = [terms.conjoin(send.reply.condition, getattr(send, site.kind)) for send in sends]
+    is_delivered = terms.disjoin(*[send.is_delivered for send in sends])
+    return [Choice(TRUE, terms.conjoin(terms.disjoin(*faults), -is_delivered))]
 
 
 def _has_one_outcome(activity: Activity, site: Site) -> bool:
@@ -123,7 +153,7 @@ def _list_workers(activities: list[Activity], step_index: int) -> list[tuple[Ter
     """Rank commits that store the result of the step, then later commits of work, other later
     work, and later commits of bookkeeping.
     """
-    storing_indexes = _map_storing_writes(activities[0].run.operation).get(step_index, ())
+    storing_indexes = map_storing_writes(activities[0].run.operation.steps).get(step_index, ())
     ranked: defaultdict[tuple[tuple[int, int], Activity], list[Term]] = defaultdict(list)
     for activity in activities:
         for write in activity.writes:
@@ -137,16 +167,6 @@ def _list_workers(activities: list[Activity], step_index: int) -> list[tuple[Ter
     kept = [r for _, group in groupby(ranks, itemgetter(0)) for r in islice(group, _MAX_RANK_SIZE)]
     disjoin = activities[0].run.terms.disjoin
     return [(disjoin(*ranked[rank, each]), each) for rank in kept for each in activities]
-
-
-@memoize_by_identity(256)
-def _map_storing_writes(operation: Operation) -> dict[int, set[int]]:
-    """Map the index of a step to those of the writes whose expressions use its result."""
-    flow, indexes = get_data_flow(operation), dict[int, set[int]]()
-    for write in (step for step in flow.steps if isinstance(step, Write)):
-        for use in flow.collect_uses(get_expressions(write)):
-            indexes.setdefault(use.step_index, set()).add(write.index)
-    return indexes
 
 
 def is_only_rejected(executions: Executions, index: int) -> Term:
@@ -211,5 +231,6 @@ def list_source_terms(executions: Executions) -> list[Term]:
             site for activity in activities for site in activity.attempt.choices
         ):
             copied = list_copied_choices(executions, index, Source("worker", True), site)
+            copied += _list_lasting_faults(executions, index, site)
             roots += [term for choice in copied for term in choice[:2] if isinstance(term, int)]
     return roots

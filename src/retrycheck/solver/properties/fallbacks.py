@@ -38,7 +38,6 @@ class Fallbacks:
         terms, problem = executions.terms, executions.problem
         self.adds_all = terms.create_variable("Bool")
         self.fallbacks: list[Fallback] = []
-        self.constraints: list[Term] = []
         self._witness_flags: dict[int, Term] = {}
         for step_index, labels in problem.checks.fallback_outcomes.items():
             step = (problem.slice.operation.name, step_index)
@@ -48,10 +47,12 @@ class Fallbacks:
                 )
                 if (has_fault := terms.disjoin(*faults)) == FALSE:
                     continue
-                choices = {label: terms.create_variable("Bool") for label in labels}
+                hidden = executions.hidden_outcomes[index, step_index]
+                choices = {
+                    label: terms.equate(hidden, terms.create_literal_term(str(label.outcome)))
+                    for label in labels
+                }
                 self.fallbacks.append(Fallback(has_fault, choices))
-                self.constraints.append(terms.disjoin(*choices.values()))
-                self.constraints.append(terms.limit_count(choices.values(), 1))
                 for label, is_chosen in choices.items():
                     entries = total.setdefault(label, {}).setdefault(step, {})
                     is_added = terms.conjoin(has_fault, terms.disjoin(self.adds_all, is_chosen))

@@ -68,9 +68,7 @@ class _LossComparison(TotalComparison):
         self._orphans: dict[int, Term] = {}
         self._fallbacks = Fallbacks(self.executions, self.total)
         has_selector = self.terms.disjoin(*self._selectors.values())
-        self.queries.solver.require(
-            self.terms.imply(has_selector, self._fallbacks.adds_all), *self._fallbacks.constraints
-        )
+        self.queries.solver.require(self.terms.imply(has_selector, self._fallbacks.adds_all))
         self.roots += (*self._selectors.values(), *self._fallbacks.list_terms())
         self.roots += list_total_terms(self.total)
 
