@@ -1,6 +1,7 @@
 """The work for a wide handler does not multiply with its calls, conditions and inserts."""
 
 import pytest
+import yaml
 
 from retrycheck.checker.local import run_check
 from retrycheck.premises.slicing import build_requirement_slice
@@ -9,6 +10,7 @@ from retrycheck.semantics.properties.failing_inputs import create_return_probe
 from retrycheck.slices.engines import SearchBudget
 from retrycheck.slices.results import CheckTask
 from retrycheck.solver.properties.comparison import KnownStrategies
+from retrycheck.solver.strategies import Source
 from tests.support.models import load_document
 
 BUDGET = SearchBudget(seconds=600, memory_bytes=1 << 30)
@@ -25,6 +27,29 @@ SCREENING = [
     {"read": "decisions", "key": "input.id", "as": "decision"},
     {"if": "not decision.is_approved", "then": [{"return": "denied"}]},
 ]
+CALL_COUNT = 3
+MARK = "insert: marks, key: [input.id, mark#], on_conflict: ignore, values"
+USE_MARK = """{read: marks, key: [input.id, mark#], as: stored#},
+    {if: stored#.is_bad, then: [{call: provider#, key: input.id}]}"""
+# Each is repeated with 0, 1 and 2 in place of `#`.
+REPEATED_STEPS = {
+    "stored_by_branch": f"""{{call: query#, as: r#}}, {{if: r#.outcome == bad,
+        then: [{{{MARK}: {{is_bad: true}}}}],
+        else: [{{{MARK}: {{is_bad: false}}}}]}}, {USE_MARK}""",
+    "stored_expiry": f"""{{if: expired(), then: [{{let: {{x#: true}}}}],
+        else: [{{let: {{x#: false}}}}]}}, {{{MARK}: {{is_bad: x#}}}}, {USE_MARK}""",
+    "fallback": "{call: query#, as: r#, on_timeout: []}",
+    "dependent_call": """{call: query#, as: r#},
+        {if: r#.outcome == bad, then: [{call: provider#, key: input.id}]}""",
+    "best_effort": "{call: provider#, key: input.id, on_timeout: [], reconciles: true}",
+    "work_after_timeout": """{call: provider#, key: input.id, reconciles: true,
+        on_timeout: [{insert: entries, key: [input.id, late#], on_conflict: ignore}]}""",
+}
+
+
+def list_repeated_steps(name):
+    texts = (REPEATED_STEPS[name].replace("#", str(index)) for index in range(CALL_COUNT))
+    return yaml.safe_load(f"[{', '.join(texts)}]")
 
 
 def build_slice(requirement, first_steps, entry_names=None):
@@ -41,6 +66,7 @@ def build_slice(requirement, first_steps, entry_names=None):
     tables = {
         "inbox": record,
         "decisions": {**record, "columns": {"is_approved": "bool"}},
+        "marks": {**record, "key": ["id", "name"], "columns": {"is_bad": "bool"}},
         "entries": {"key": ["id", "name"], "initial": "absent"},
     }
     screen_steps = [{"if": "expired()", "then": [{"return": "blocked"}]}]
@@ -51,12 +77,17 @@ def build_slice(requirement, first_steps, entry_names=None):
         },
         "risk": {"operations": {"screen": {"request": REQUEST, "steps": screen_steps}}},
     }
-    document = {"externals": {"psp": {"idempotency": "by_key"}}, "services": services}
+    query = {"idempotency": "read_only", "outcomes": ["ok", "bad"]}
+    externals = {"psp": {"idempotency": "by_key"}}
+    for index in range(CALL_COUNT):
+        externals |= {f"query{index}": query, f"provider{index}": {"idempotency": "by_key"}}
+    document = {"externals": externals, "services": services}
     return build_requirement_slice(load_document(document).model, f"shop.pay/{requirement}")
 
 
 @pytest.mark.parametrize("requirement", ["idempotency", "recoverability"])
-def test_serial_strategies_explain_a_stored_outcome(requirement, monkeypatch):
+@pytest.mark.parametrize("name", ["stored_outcome", *REPEATED_STEPS])
+def test_serial_strategies_explain_every_total(name, requirement, monkeypatch):
     strategies, add_strategy = [], KnownStrategies.add_strategy
 
     def record_strategy(known, strategy):
@@ -64,10 +95,13 @@ def test_serial_strategies_explain_a_stored_outcome(requirement, monkeypatch):
         return add_strategy(known, strategy)
 
     monkeypatch.setattr(KnownStrategies, "add_strategy", record_strategy)
-    slice_ = build_slice(requirement, [*SCREENING, {"call": "psp", "key": "input.id"}])
+    steps = SCREENING if name == "stored_outcome" else list_repeated_steps(name)
+    slice_ = build_slice(requirement, [*steps, {"call": "psp", "key": "input.id"}])
     result = run_check(CheckTask(slice_, use_rules=False, use_reductions=True), {}, BUDGET)
     assert (result.verdict, result.method) == ("proven", "solver")
-    assert {role.source.attempt for strategy in strategies for role in strategy} == {"worker"}
+    assert all(
+        role.source == Source() and not role.constants for each in strategies for role in each
+    )
 
 
 def test_probe_follows_only_inserts_whose_keys_can_be_equal():

@@ -11,12 +11,12 @@ from itertools import groupby, islice
 from operator import itemgetter
 from typing import Literal, NamedTuple
 
-from retrycheck.model.steps import Call
+from retrycheck.model.steps import Call, Write
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
 from retrycheck.solver.activities import Activity, is_write_committed
 from retrycheck.solver.choices import Choice
+from retrycheck.solver.dependent_steps import map_dependent_steps
 from retrycheck.solver.executions import Executions
-from retrycheck.solver.stored_choices import map_storing_writes
 from retrycheck.symbolic.records import Send, Site
 from retrycheck.symbolic.terms import FALSE, TRUE, Term
 
@@ -24,7 +24,10 @@ _CALL_FAULT_KINDS = ("is_transient", "is_lost", "is_reply_lost")
 _FAULT_KINDS = frozenset(
     (*_CALL_FAULT_KINDS, "raises_before", "raises_after", "disconnects", "lags", "misses_creation")
 )
-# How many commits of each rank can make an attempt the worker.
+# What makes an attempt the worker of a choice, the best kind first: an effect that depends on the
+# choice, a later commit of work, other later work, a later commit of bookkeeping, or a return.
+_DEPENDENT, _COMMIT, _OTHER_WORK, _BOOKKEEPING, _RETURN = range(5)
+# How many effects of each kind can do that.
 _MAX_RANK_SIZE = 2
 
 
@@ -81,14 +84,16 @@ def list_copied_choices(
 
     def list_choices(activity: Activity) -> list[Choice]:
         if is_outcome:
-            return activity.attempt.stored_outcomes[site.step_index]
+            stored = activity.attempt.stored_outcomes[site.step_index]
+            hidden = executions.hidden_outcomes.get((activity.input_index, site.step_index))
+            return [Choice(_has_call_fault(activity, site), hidden), *stored] if hidden else stored
         choices = activity.attempt.choices
         has_rounds = site.kind not in ("expired", "disconnects")
         sites = [site._replace(round=each) for each in rounds] if has_rounds else [site]
         return [choices[each] for each in sites if each in choices]
 
     if is_fault and not source.copies_faults:
-        return _list_lasting_faults(executions, index, site)
+        return _list_reconciled_faults(executions, index, site)
     preferred: list[Choice] = []
     if isinstance(source.attempt, int):
         activities = [activities[source.attempt], *([] if is_fault else activities)]
@@ -107,38 +112,40 @@ def list_copied_choices(
             for each in executions.activities
             if each.run.operation is operation and each.input_index != index
         ]
-    choices = preferred + [choice for each in activities for choice in list_choices(each)]
-    hidden = executions.hidden_outcomes.get((index, site.step_index)) if is_outcome else None
-    if hidden is not None:
-        # Unless the worker has an answer, that of the baseline is the one that a fault has hidden.
-        choices.insert(len(preferred), Choice(_has_call_fault(executions, index, site), hidden))
-    return choices
+    return preferred + [choice for each in activities for choice in list_choices(each)]
 
 
-def _list_sends(executions: Executions, index: int, site: Site) -> list[Send]:
-    sends = (send for activity in executions.by_input[index] for send in activity.run.sends)
+def _list_sends(activities: list[Activity], site: Site) -> list[Send]:
+    sends = (send for activity in activities for send in activity.run.sends)
     return [send for send in sends if send.step.index == site.step_index]
 
 
-def _has_call_fault(executions: Executions, index: int, site: Site) -> Term:
-    terms = executions.terms
-    return terms.disjoin(
-        *[
-            terms.conjoin(send.reply.condition, terms.disjoin(send.is_timed_out, send.is_transient))
-            for send in _list_sends(executions, index, site)
-        ]
-    )
+def _has_call_fault(activity: Activity, site: Site) -> Term:
+    """Return whether the attempt goes on after a timeout or a transient outcome of the call."""
+    terms, cases = activity.run.terms, []
+    for send in _list_sends([activity], site):
+        has_fault = terms.disjoin(send.is_timed_out, send.is_transient)
+        cases.append(terms.conjoin(send.reply.condition, has_fault, -send.is_resent))
+    return terms.disjoin(*cases)
 
 
-def _list_lasting_faults(executions: Executions, index: int, site: Site) -> list[Choice]:
-    """A complete baseline omits the work of a call that no attempt delivers, by the same fault."""
-    if not executions.problem.is_recoverability or site.kind not in ("is_lost", "is_transient"):
+def _list_reconciled_faults(executions: Executions, index: int, site: Site) -> list[Choice]:
+    """Return the faults without which the baseline would do other work.
+
+    Those are the fault of a call that no attempt delivers, and a timeout on which work depends.
+    """
+    terms, activities = executions.terms, executions.by_input[index]
+    if not (sends := _list_sends(activities, site) if site.kind in _CALL_FAULT_KINDS else []):
         return []
-    terms, sends = executions.terms, _list_sends(executions, index, site)
-    if not (sends and sends[0].step.reconciles):
+    if site.kind == "is_reply_lost" and sends[0].step.on_timeout is not None:
+        workers = _list_workers(activities[::-1], site.step_index, _DEPENDENT)
+        return [Choice(is_worker, _has_call_fault(each, site)) for is_worker, each in workers]
+    is_optional = executions.problem.is_recoverability and sends[0].step.reconciles
+    if site.kind == "is_reply_lost" or not is_optional:
         return []
     faults = [terms.conjoin(send.reply.condition, getattr(send, site.kind)) for send in sends]
-    is_delivered = terms.disjoin(*[send.is_delivered for send in sends])
+    late = (call for each in activities for send, call in each.late_calls.items() if send in sends)
+    is_delivered = terms.disjoin(*[send.is_delivered for send in (*sends, *late)])
     return [Choice(TRUE, terms.conjoin(terms.disjoin(*faults), -is_delivered))]
 
 
@@ -149,21 +156,27 @@ def _has_one_outcome(activity: Activity, site: Site) -> bool:
     return any(send.has_key != FALSE and send.step.target not in varying for send in sends)
 
 
-def _list_workers(activities: list[Activity], step_index: int) -> list[tuple[Term, Activity]]:
-    """Rank commits that store the result of the step, then later commits of work, other later
-    work, and later commits of bookkeeping.
-    """
-    storing_indexes = map_storing_writes(activities[0].run.operation.steps).get(step_index, ())
+def _list_workers(
+    activities: list[Activity], step_index: int, last_kind: int = _RETURN
+) -> list[tuple[Term, Activity]]:
+    """Return the conditions under which each attempt is the worker, the best rank first."""
+    dependents = map_dependent_steps(activities[0].run.operation.steps).get(step_index, ())
     ranked: defaultdict[tuple[tuple[int, int], Activity], list[Term]] = defaultdict(list)
     for activity in activities:
-        for write in activity.writes:
-            if write.step.index >= step_index:
-                kind = -1 if write.step.index in storing_indexes else 2 * write.step.bookkeeping
-                rank = (kind, write.transaction.commit.site.step_index)
-                ranked[rank, activity].append(is_write_committed(write))
+        writes = [write for write in activity.writes if write.step.index >= step_index]
+        storing = {write.transaction for write in writes if write.step.index in dependents}
+        for write in writes:
+            kind = _BOOKKEEPING if write.step.bookkeeping else _COMMIT
+            kind = _DEPENDENT if write.transaction in storing else kind
+            rank = kind, write.transaction.commit.site.step_index
+            ranked[rank, activity].append(is_write_committed(write))
         effects = activity.effects if activity.is_monitored else ()
-        ranked[(1, 0), activity] += [e.is_work for e in effects if e.step.index > step_index]
-    ranks = sorted({rank for rank, _ in ranked})
+        for effect in (each for each in effects if each.step.index > step_index):
+            is_dependent = effect.step.index in dependents and not isinstance(effect.step, Write)
+            rank = (_DEPENDENT, effect.event.site.step_index) if is_dependent else (_OTHER_WORK, 0)
+            ranked[rank, activity].append(effect.is_work)
+        ranked[(_RETURN, 0), activity].append(activity.run.is_returned)
+    ranks = sorted({rank for rank, _ in ranked if rank[0] <= last_kind})
     kept = [r for _, group in groupby(ranks, itemgetter(0)) for r in islice(group, _MAX_RANK_SIZE)]
     disjoin = activities[0].run.terms.disjoin
     return [(disjoin(*ranked[rank, each]), each) for rank in kept for each in activities]
@@ -231,6 +244,6 @@ def list_source_terms(executions: Executions) -> list[Term]:
             site for activity in activities for site in activity.attempt.choices
         ):
             copied = list_copied_choices(executions, index, Source("worker", True), site)
-            copied += _list_lasting_faults(executions, index, site)
+            copied += _list_reconciled_faults(executions, index, site)
             roots += [term for choice in copied for term in choice[:2] if isinstance(term, int)]
     return roots
