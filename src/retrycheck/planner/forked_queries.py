@@ -26,7 +26,7 @@ _POLL_SECONDS = 0.005
 # Of the derived relations in one batch.
 _MAX_KEY_COUNT = 32
 # A query leaves mostly cyclic garbage, and a planner defers its other collections.
-_MAX_YOUNG_OBJECT_COUNT = 100_000
+_MAX_YOUNG_OBJECT_COUNT = 10_000
 
 _T = TypeVar("_T")
 # For each form of the model, a query for each of `ANALYSES`, or none if it is not linted there.
