@@ -46,7 +46,7 @@ def test_work_of_a_first_load_is_linear():
 
 def test_edit_solves_and_widens_only_what_it_changes():
     loader = ModelLoader()
-    loader.load(build_files(20))
+    base = loader.load(build_files(20)).model
     for edit, is_solved in (
         ({"stored": "input.note"}, False),
         ({"sent": "derive(a, input.id)"}, True),
@@ -59,3 +59,5 @@ def test_edit_solves_and_widens_only_what_it_changes():
             loaded = loader.load(files)
         assert (solver.called, widened.call_count) == (is_solved, 1)
         assert loaded == ModelLoader().load(files)
+        undone = loader.load(build_files(20)).model
+        assert all(service is base.services[name] for name, service in undone.services.items())

@@ -16,11 +16,12 @@ from retrycheck.model.constructs.runtime_facts import (
 )
 from retrycheck.model.declarations import Message, Service
 from retrycheck.model.intent import Intent
-from retrycheck.model.linking.indexes import find_changed_keys
 from retrycheck.model.linking.linker import LinkState
 from retrycheck.schema.values import compute_digest
 
 _T = TypeVar("_T")
+_MAX_SPARE_SERVICE_COUNT = 100
+_MAX_VERSION_COUNT = 3
 
 
 class LoweredModel(NamedTuple):
@@ -32,8 +33,11 @@ class LoweredModel(NamedTuple):
 
 
 class _WidenedService(NamedTuple):
+    """`compiled` is the result for any layouts in which `slots` have `layouts`."""
+
     compiled: CompiledService
-    read_slots: set[Slot]
+    slots: list[Slot]
+    layouts: list[Layout | None]
 
 
 class _RecordingLayouts(Mapping[Slot, Layout]):
@@ -56,9 +60,8 @@ class ModelLowering:
 
     def __init__(self) -> None:
         self._last: LoweredModel | None = None
-        self._layouts: dict[Slot, Layout] = {}
-        # By the `cache_key` before widening, under `_layouts`.
-        self._widened: dict[bytes, _WidenedService] = {}
+        # By the `cache_key` before widening.
+        self._widened: dict[bytes, list[_WidenedService]] = {}
         self._finder = LayoutFinder()
 
     def lower_model(self, state: LinkState) -> LoweredModel:
@@ -85,17 +88,11 @@ class ModelLowering:
     def _widen_model(
         self, model: LoweredModel, layouts: dict[Slot, Layout], names: list[str]
     ) -> LoweredModel:
-        changed, self._layouts = find_changed_keys(self._layouts, layouts), layouts
-        known, self._widened = self._widened, {}
         sources = [model.compiled_services[name] for name in names]
-        for source in sources:
-            entry = known.get(source.cache_key)
-            if entry is None or not changed.isdisjoint(entry.read_slots):
-                recording = _RecordingLayouts(layouts)
-                compiled = widening.widen_service(recording, source, model.intent)
-                entry = _WidenedService(compiled, recording.read_slots)
-            self._widened[source.cache_key] = entry
-        widened = {each.service.name: each for each, _ in self._widened.values()}
+        if len(self._widened) > 2 * len(sources) + _MAX_SPARE_SERVICE_COUNT:
+            keys = (source.cache_key for source in sources)
+            self._widened = {key: self._widened[key] for key in keys if key in self._widened}
+        widened = {s.service.name: self._widen_service(layouts, s, model.intent) for s in sources}
         topics, last_topics = dict(model.topics), self._last.topics if self._last else {}
         for name in {str(slot[1]) for slot in layouts if slot[0] == "topic"}:
             topic = widening.widen_message(layouts, ("topic", name), topics[name])
@@ -108,6 +105,21 @@ class ModelLowering:
             widening.widen_facts(layouts, model.facts, services, model.intent),
             widening.widen_intent(layouts, model.intent),
         )
+
+    def _widen_service(
+        self, layouts: dict[Slot, Layout], source: CompiledService, intent: Intent
+    ) -> CompiledService:
+        """Each pull request undoes the one before, and must then get the objects of the base."""
+        versions = self._widened.setdefault(source.cache_key, [])
+        for index, version in enumerate(versions):
+            if list(map(layouts.get, version.slots)) == version.layouts:
+                versions.insert(0, versions.pop(index))
+                return version.compiled
+        compiled = widening.widen_service(recording := _RecordingLayouts(layouts), source, intent)
+        slots = list(recording.read_slots)
+        versions.insert(0, _WidenedService(compiled, slots, list(map(layouts.get, slots))))
+        del versions[_MAX_VERSION_COUNT:]
+        return compiled
 
 
 def _reuse_value(new: _T, old: _T) -> _T:
