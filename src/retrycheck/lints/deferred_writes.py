@@ -516,24 +516,36 @@ class _Race:
                 )
         return None
 
+    @functools.cached_property
+    def _written_columns(self) -> set[tuple[str, str]]:
+        """The tables and columns that the first invocation can write beside its handoff."""
+        flow, get_writes = self._first.analysis.flow, self._first.preconditions.get_writes
+        steps = (s for s in flow.steps if get_writes(s) and flow.can_both_run(s, self._handoff))
+        return {(w.cell.table, w.cell.column) for step in steps for w in get_writes(step)}
+
+    @functools.cached_property
+    def _unnoticed_changes(self) -> list[InvocationWrite]:
+        """The changes that can make the test fail, and test none of those columns."""
+        return [
+            change
+            for change in self._changes
+            if self._condition.can_fail_after(self._cell, change.value)
+            and not any(
+                (tested.table, tested.column) in self._written_columns
+                for tested in change.write.tested - change.invocation.collect_claims(change.step)
+            )
+        ]
+
     def _describe_write_skew(self, later: InvocationWrite) -> str | None:
         cell = self._cell
         if self._is_sent or later.step.bookkeeping or later.invocation.is_optional:
             return None
-        flow, get_writes = self._first.analysis.flow, self._first.preconditions.get_writes
-        steps = (s for s in flow.steps if get_writes(s) and flow.can_both_run(s, self._handoff))
-        written = {(w.cell.table, w.cell.column) for step in steps for w in get_writes(step)}
-        if self._is_reserved or self._column in written:
+        if self._is_reserved or self._column in self._written_columns:
             return None
         contenders = [
             change.invocation.name
-            for change in self._changes
-            if self._condition.can_fail_after(cell, change.value)
-            and not any(
-                (tested.table, tested.column) in written
-                for tested in change.write.tested - change.invocation.collect_claims(change.step)
-            )
-            and any(
+            for change in self._unnoticed_changes
+            if any(
                 _can_overlap(later.cell, tested)
                 and change.invocation.get_condition(change.step).can_fail_after(tested, later.value)
                 for tested in change.write.tested

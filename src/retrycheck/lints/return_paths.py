@@ -31,6 +31,7 @@ class ReturnPaths:
         self._relations = relations
         self._ends: dict[str, tuple[Channel, _Fields]] = {}
         self._outputs: dict[str, list[Channel]] = {}
+        self._members: dict[tuple[str, str], set[str]] = {}
 
     def collect_operations(self, source: str, writer: str) -> set[str]:
         """Return the operations after `source` on its paths to `writer`, which is among them."""
@@ -41,6 +42,11 @@ class ReturnPaths:
         return found and found | self._collect_members(writer, writer)
 
     def _collect_members(self, source: str, writer: str) -> set[str]:
+        if (source, writer) not in self._members:
+            self._members[source, writer] = self._find_members(source, writer)
+        return self._members[source, writer].copy()
+
+    def _find_members(self, source: str, writer: str) -> set[str]:
         if source not in self._outputs:
             self._outputs[source] = _list_outputs(self._relations, source)[None]
         end, fields = self._ends[writer]
