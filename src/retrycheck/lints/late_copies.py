@@ -7,7 +7,7 @@ no other sender, and no other input of that one, sends the same identity.
 from collections.abc import Iterator, Mapping
 
 from retrycheck.analysis.footprints import Channel
-from retrycheck.analysis.key_patterns import KeyPattern, relate_keys
+from retrycheck.analysis.key_patterns import KeyPattern
 from retrycheck.lints.attempts import (
     Attempt,
     StepInstance,
@@ -20,6 +20,7 @@ from retrycheck.lints.successors import iter_successors
 from retrycheck.model.expressions import Fresh
 from retrycheck.model.intent import NO_EFFECT
 from retrycheck.model.steps import get_step_target
+from retrycheck.relations.collisions import list_partners
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.routes import RouteFinder, Send
@@ -69,17 +70,13 @@ def _find_repeating_senders(
     """
     finder = RouteFinder(relations.profiles, relations.sending_services)
     sends = [
-        (send, _describe_identity(finder, send, identity))
+        send
         for send in finder.list_sends_on(channel)
         if not any(isinstance(send.step.values[field], Fresh) for field in identity)
     ]
-    for send, pattern in sends:
-        others = (
-            other.operation
-            for other, other_pattern in sends
-            if relate_keys(pattern, other_pattern) == "overlapping"
-            and _are_unrelated(finder, send, other)
-        )
+    patterns = [_describe_identity(finder, send, identity) for send in sends]
+    for send, indexes in zip(sends, list_partners(patterns, range(len(sends))), strict=True):
+        others = (sends[i].operation for i in indexes if _are_unrelated(finder, send, sends[i]))
         partner = next(others, "a sender outside the model" * is_open)
         if partner or _can_send_again(relations, send, identity):
             return {None: (send.operation, partner) if partner else (send.operation,)}

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Iterable, Iterator, Mapping
 
-from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.data_flows import DataFlow, memoize_by_step
 from retrycheck.analysis.divergence import END_INDEX
 from retrycheck.analysis.reachability import (
     collect_decided_steps,
@@ -221,15 +221,19 @@ def _describe_work(step: _Work) -> object:
 
 def is_guarded_by(flow: DataFlow, work: Step, target: str) -> bool:
     """Tell whether what the table or external `target` holds can make an attempt skip `work`."""
-    return any(
-        target in (getattr(step, "table", None), getattr(step, "target", None))
-        and (
-            (step is work and (isinstance(step, Insert) or getattr(step, "where", None)))
-            or flow.depends_on(work, step)
-            or (isinstance(step, Insert) and step.on_conflict == "fail")
-        )
+    return target in _collect_guarding_targets(flow, work)
+
+
+@memoize_by_step
+def _collect_guarding_targets(flow: DataFlow, work: Step) -> set[str | None]:
+    return {
+        getattr(step, member, None)
         for step in flow.steps
-    )
+        if (step is work and (isinstance(step, Insert) or getattr(step, "where", None)))
+        or flow.depends_on(work, step)
+        or (isinstance(step, Insert) and step.on_conflict == "fail")
+        for member in ("table", "target")
+    }
 
 
 def bind_marked_row(flow: DataFlow, tests: list[Step], mark: Step) -> dict[Expression, Scalar]:

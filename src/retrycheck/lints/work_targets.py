@@ -27,6 +27,9 @@ from retrycheck.model.steps import Insert, Update
 from retrycheck.relations.index import Relations
 from retrycheck.relations.views import derive_relation
 
+# For more targets, reading all of a topic is cheaper, although more edits then repeat the query.
+_MAX_LOOKUP_COUNT = 32
+
 
 class _Summary(NamedTuple):
     targets: frozenset[Target]
@@ -64,6 +67,9 @@ def list_working_subscribers(
     relations: Relations, topic: str, targets: frozenset[Target], is_relayed: bool
 ) -> list[str]:
     """Return the subscribers of `topic` that can lead to work on one of `targets`."""
+    if len(targets) > _MAX_LOOKUP_COUNT:
+        reached = _map_subscriber_targets(relations, topic, is_relayed)[None]
+        return sorted(name for name, each in reached.items() if not each.isdisjoint(targets))
     subscribers = _group_by_target(relations, topic, is_relayed)
     return sorted({name for target in targets for name in subscribers.get(target, ())})
 
@@ -150,8 +156,22 @@ def _group_by_target(
     relations: Relations, topic: str, is_relayed: bool
 ) -> Mapping[Target, list[str]]:
     groups = defaultdict[Target, list[str]](list)
-    for name in list_subscribers(relations, topic):
-        summary = _summarize_work(relations, name, is_relayed)[None]
-        for target in _close_summary(relations, summary, is_relayed):
+    for name, targets in _iter_subscriber_targets(relations, topic, is_relayed):
+        for target in targets:
             groups[target].append(name)
     return dict(groups)
+
+
+@derive_relation(level=3)
+def _map_subscriber_targets(
+    relations: Relations, topic: str, is_relayed: bool
+) -> Mapping[None, dict[str, frozenset[Target]]]:
+    return {None: dict(_iter_subscriber_targets(relations, topic, is_relayed))}
+
+
+def _iter_subscriber_targets(
+    relations: Relations, topic: str, is_relayed: bool
+) -> Iterator[tuple[str, frozenset[Target]]]:
+    for name in list_subscribers(relations, topic):
+        summary = _summarize_work(relations, name, is_relayed)[None]
+        yield name, _close_summary(relations, summary, is_relayed)
