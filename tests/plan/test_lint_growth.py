@@ -7,13 +7,16 @@ import math
 
 import pytest
 
+from retrycheck.analysis.footprints import Channel
 from retrycheck.lints import queries
 from retrycheck.model.loader import ModelLoader
 from retrycheck.planner import forked_queries
 from retrycheck.planner.planner import Planner
 from retrycheck.relations import views, work_limit
+from retrycheck.relations.index import ModelIndex
 from retrycheck.schema.options import RunOptions
 from tests.support import growing_models
+from tests.support.models import load_document
 
 SIZES = (16, 48)
 SHAPES = [
@@ -23,6 +26,7 @@ SHAPES = [
     "stored_column",
     "two_sends",
     "sweepers",
+    "swept_subscriber",
     "siblings",
     "fan_in",
     "busy_cycle",
@@ -76,3 +80,9 @@ def test_work_grows_in_proportion_to_the_model(work_counts, shape):
     assert 2 * cold < large_cold < 3.6 * cold
     # An edit can rebuild the summaries of its topics, but repeats no query of another subscriber.
     assert 0 < large_edit < edit + 25 * (SIZES[1] - SIZES[0])
+
+
+def test_sends_with_derived_identities_need_only_the_routes_of_their_keys():
+    model = load_document(growing_models.build_swept_subscriber(5)).model
+    comparison = ModelIndex(model)._collisions._comparisons[Channel("left", is_topic=True)]
+    assert [start.values for start in comparison.starts] == [()] * 5

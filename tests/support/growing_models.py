@@ -1,9 +1,15 @@
 """Models that grow along one dimension. Each function takes the size, and returns a document."""
 
+import copy
+import json
+import random
+import re
+
 from benchmarks.company.costly.busy_topics import build_published_column, build_topic_ring
 
 FIELDS = {"event_id": "string", "order_id": "string", "amount": "int"}
 SCHEMA = {"fields": FIELDS, "identity": "event_id"}
+LABELS = ("kind", "origin")
 FORWARDED = {name: f"input.{name}" for name in FIELDS}
 INBOX = {"key": "event_id", "initial": "absent", "bookkeeping": True}
 ORDERS = {
@@ -112,6 +118,21 @@ def build_sweepers(size):
     return build_model(("left",), services)
 
 
+def build_swept_subscriber(size):
+    """A sweeper repeats the call of one subscriber, whose siblings call the same provider."""
+    services = {}
+    for index in range(size):
+        send = build_publish("left", event_id=f"derive(source_{index}, input.event_id)")
+        call = build_provider_call(f"SINK_{index}", purpose=f"SINK_{index}")
+        services[f"source_{index}"] = {"send": build_handler("", send)}
+        services[f"sink_{index}"] = {"notify": build_handler("left", call)}
+    call = {"call": "provider", "key": "input.order_id"}
+    mark = {"update": "orders", "key": "input.order_id", "set": {"status": "sent"}}
+    sweep = {"poll": {"table": "orders", "where": "row.status == sent and expired()"}}
+    swept = {"pay": build_handler("left", mark, call), "sweep": sweep | {"steps": [call]}}
+    return build_model(("left",), {"payer": swept} | services)
+
+
 def build_siblings(size):
     """Each subscriber of one topic calls one provider, under a key prefix of its own."""
     calls = (build_provider_call(f"SINK_{i}", order="input.order_id") for i in range(size))
@@ -203,3 +224,41 @@ def build_busy_table(size):
         call = build_provider_call(f"STEP_{index}", purpose=f"STEP_{index}")
         operations[f"change_{index}"] = build_handler("", call, {"transaction": [claim, publish]})
     return build_model([f"topic_{index}" for index in range(size)], {"desk": operations})
+
+
+def replicate_services(document, count, shares_callees):
+    """Return `document` with `count` copies of each service, which share topics and externals."""
+    document = copy.deepcopy(document)
+    services, runtime = document["services"], document.get("runtime", {})
+    names = list(services)
+    for suffix in (f"_{index}" for index in range(1, count)):
+        for name in names:
+            text = json.dumps(services[name])
+            if not shares_callees:
+                text = re.sub(r'("call": "[^".]+)\.', rf"\1{suffix}.", text)
+            services[name + suffix] = json.loads(text)
+        for facts in (
+            runtime.get(section, {}) for section in ("operations", "outboxes", "services")
+        ):
+            for subject, values in list(facts.items()):
+                service, dot, member = subject.partition(".")
+                if service in names:
+                    facts[service + suffix + dot + member] = values
+    return document
+
+
+def generate_cycle_model(seed):
+    """Forwarders between three topics test, swap and replace two fields of their messages."""
+    rng, words, services = random.Random(seed), ["A", "B", "C", "D"], {}
+    for index in range(rng.randint(2, 7)):
+        values = {name: rng.choice([*words, "input.kind", "input.origin"]) for name in LABELS}
+        values["event_id"] = rng.choice(["fresh()", "input.event_id"])
+        step = {"publish": f"topic_{rng.randrange(3)}", "values": values}
+        for name in rng.sample(LABELS, rng.randint(0, 2)):
+            test = f"input.{name} {rng.choice(['==', '!=', '!='])} {rng.choice(words[:3])}"
+            step = {"if": test, "then": step}
+        services[f"relay_{index}"] = {
+            "operations": {"send": build_handler(f"topic_{rng.randrange(3)}", step)}
+        }
+    schema = {"fields": dict.fromkeys(("event_id", *LABELS), "string"), "identity": "event_id"}
+    return {"topics": {f"topic_{index}": schema for index in range(3)}, "services": services}

@@ -10,7 +10,7 @@ from typing import Any
 
 from retrycheck.lints.attempts import Attempt, StepInstance, iter_reached_sites
 from retrycheck.lints.repeated_jobs import list_subscribers
-from retrycheck.lints.repeated_work import collect_keys, list_work_sites, map_work
+from retrycheck.lints.repeated_work import collect_keys, is_stored_key, list_work_sites, map_work
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import Call, Publish, get_step_target
 from retrycheck.relations.index import Relations
@@ -41,12 +41,10 @@ def _find_deciding_fields(relations: Relations, name: str) -> Mapping[None, froz
     """Return the fields that `name` reads, if permanent keys of them cover all that it leads to."""
     attempt = Attempt(relations, name)
 
-    def is_open_call(site: StepInstance) -> bool:
-        return isinstance(site.step, Call) and not _has_permanent_key(site)
-
+    sites = iter_reached_sites(list_work_sites(attempt), lambda site: isinstance(site.step, Call))
     is_covered = all(
-        _has_permanent_key(site)
-        for site in iter_reached_sites(list_work_sites(attempt), is_open_call)
+        _has_only_permanent_keys(site)
+        for site in sites
         if isinstance(site.step, Publish)
         or site.attempt.list_pollers(site.step)
         or map_work([site])
@@ -54,12 +52,14 @@ def _find_deciding_fields(relations: Relations, name: str) -> Mapping[None, froz
     return {None: frozenset(attempt.profile.footprints[name].read_fields)} if is_covered else {}
 
 
-def _has_permanent_key(site: StepInstance) -> bool:
-    return any(
+def _has_only_permanent_keys(site: StepInstance) -> bool:
+    """The work of another subscriber can share a key that expires, and no other."""
+    keys = collect_keys(site)
+    return not any(key.retention for key in keys) and any(
         key.holder[0] != "operation"
-        and not key.retention
+        and is_stored_key(site.attempt.relations, key)
         and all(isinstance(part, Constant | InputField) for part in key.parts)
-        for key in collect_keys(site)
+        for key in keys
     )
 
 

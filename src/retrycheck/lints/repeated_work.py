@@ -46,6 +46,7 @@ from retrycheck.model.expressions import (
 from retrycheck.model.intent import NO_EFFECT, Count
 from retrycheck.model.steps import Call, Insert, Lookup, Publish, Read, Step, Write, get_step_target
 from retrycheck.relations.collisions import is_key_stored
+from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.views import register_projection
 from retrycheck.schema.values import Scalar
@@ -240,6 +241,11 @@ def _collect_shared_keys(original: StepInstance, repeat: StepInstance) -> set[St
 def select_shared_keys(keys: Set[StoredKey]) -> set[StoredKey]:
     """The identity of a receiver counts only if no row or provider holds one of `keys`."""
     return {key for key in keys if key.holder[0] != "operation"} or set(keys)
+
+
+def is_stored_key(relations: Relations, key: StoredKey) -> bool:
+    """The key of a provider that stores none counts only for the attempt that begins a trace."""
+    return key.holder[0] != "external" or is_key_stored(relations.externals[key.holder[1]])
 
 
 def collect_keys(work: StepInstance, senders: Container[Attempt] = ()) -> set[StoredKey]:

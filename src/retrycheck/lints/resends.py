@@ -15,9 +15,9 @@ without `retention`.
 """
 
 import functools
-from collections.abc import Hashable, Iterator, Mapping, Set
+from collections.abc import Iterator, Mapping, Set
 from itertools import chain
-from typing import Any, NamedTuple
+from typing import Any
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import DataFlow
@@ -55,11 +55,8 @@ from retrycheck.lints.payments import iter_provider_switches
 from retrycheck.lints.relays import get_outcomes
 from retrycheck.lints.repeated_work import (
     Repeat,
-    StoredKey,
-    Target,
     Work,
     can_be_same_work,
-    collect_keys,
     collect_payload,
     get_keyed_target,
     get_label_target,
@@ -69,22 +66,27 @@ from retrycheck.lints.repeated_work import (
     is_renumbered,
     is_same_work,
     iter_repeats,
-    list_marks,
-    list_work_sites,
-    map_work,
     record_failures,
     settle_repeat,
 )
 from retrycheck.lints.return_paths import ANY_FIELD, map_field_sources
 from retrycheck.lints.sent_inputs import (
     InputShape,
-    SenderSummary,
-    collect_accessed_tables,
     describe_input,
     is_sent_on,
     iter_path_sends,
     list_sends,
     summarize_sender,
+)
+from retrycheck.lints.settled_resends import (
+    RowSearch,
+    WorkByLabel,
+    can_give_hazard,
+    collect_open_targets,
+    is_marked_by,
+    map_local_work,
+    map_sent_work,
+    map_settled_shapes,
 )
 from retrycheck.lints.successors import (
     Successor,
@@ -94,7 +96,6 @@ from retrycheck.lints.successors import (
     list_callers,
 )
 from retrycheck.lints.version_guards import is_column, is_increment, list_guards
-from retrycheck.model.declarations import External
 from retrycheck.model.expressions import Binary, BindingMember, Constant
 from retrycheck.model.steps import (
     Call,
@@ -107,7 +108,6 @@ from retrycheck.model.steps import (
     get_step_target,
     iter_steps,
 )
-from retrycheck.relations.collisions import is_key_stored
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.relays import list_source_channels
@@ -115,24 +115,6 @@ from retrycheck.relations.traced_relations import derive_trace
 from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard, HazardKind, merge_hazards
-
-_Works = dict[Hashable, list[Work]]
-
-
-class _RowSearch(NamedTuple):
-    """The operations `names` can follow a write of `name`, and `timed_names` test `expired()`."""
-
-    name: str
-    step_index: int
-    names: tuple[str, ...]
-    timed_names: frozenset[str]
-
-
-class _Settlement(NamedTuple):
-    """The resends work on `targets`. That holds if no sender accesses one of `tables`."""
-
-    targets: frozenset[Target]
-    tables: frozenset[tuple[str, str]]
 
 
 def iter_resends(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
@@ -147,8 +129,8 @@ class _Resends:
         self._profile = profile
         self._get_timed_tables = functools.cache(functools.partial(collect_timed_tables, profile))
         self._list_row_sends = functools.cache(functools.partial(_list_row_sends, profile))
-        self._map_work = functools.cache(_map_sent_work)
-        self._map_local_work = functools.cache(_map_local_work)
+        self._map_work = functools.cache(map_sent_work)
+        self._map_local_work = functools.cache(map_local_work)
         self.failed = set[str]()
 
     def iter_hazards(self, name: str) -> Iterator[Hazard]:
@@ -200,20 +182,20 @@ class _Resends:
         for callee in sorted(each for each in timed if footprints[each].is_request):
             timed.update(callers := list_callers(relations, Channel(callee, is_topic=False)))
             names += callers
-        search = _RowSearch(name, step.index, tuple(names), frozenset(timed))
+        search = RowSearch(name, step.index, tuple(names), frozenset(timed))
         yield from self.iter_write_resends(search, Attempt(relations, name))
         channel = footprints[name].input_channel
         for sent in list_source_channels(relations, channel) if timed - {name} else ():
             for sender in list_callers(relations, sent):
                 summary = summarize_sender(relations, sender, sent, channel)[None]
-                if not _can_give_hazard(relations, search, summary, self.failed):
+                if not can_give_hazard(relations, search, summary, self.failed):
                     continue
                 failed = frozenset(self.failed)
                 found = _check_sender(relations, search, sent, sender, failed)
                 self.failed.update(found["failed"])
                 yield from found["hazards"]
 
-    def iter_write_resends(self, search: _RowSearch, attempt: Attempt) -> Iterator[Hazard]:
+    def iter_write_resends(self, search: RowSearch, attempt: Attempt) -> Iterator[Hazard]:
         """Compare the first sends on the path to `attempt` with those that its write enables."""
         write = StepInstance(attempt, attempt.flow.steps[search.step_index])
         start, timed = write.list_path()[0], search.timed_names
@@ -222,8 +204,8 @@ class _Resends:
         for successor in iter_successors(write, search.names, timed) if firsts else ():
             if successor.is_timed or (attempt.source is None and self._can_resend(successor)):
                 repeats = self._iter_successor_repeats(write, firsts, successor, timed)
-                hazards = record_failures(repeats, self.failed)
-                yield from guard_fan_out(hazards, search.name, "shares_job_key")
+                hazards = guard_fan_out(repeats, search.name, "shares_job_key")
+                yield from record_failures(hazards, self.failed)
 
     def _list_resenders(self, name: str, write: Write, names: list[str]) -> list[str]:
         """Return those of `names` that can take part in a resend for `name` without a timer."""
@@ -319,12 +301,12 @@ class _Resends:
 
     def _map_common_work(
         self, first: StepInstance, second: StepInstance, row: Row
-    ) -> tuple[_Works, _Works]:
+    ) -> tuple[WorkByLabel, WorkByLabel]:
         """If `row` marks `second`, a later send that it marks too is compared from its own mark.
 
         So the first step of a saga does not repeat the work that it leads to in the last.
         """
-        end = row if _is_marked_by(second, row) else None
+        end = row if is_marked_by(second, row) else None
         if (subscribers := self._select_resent_subscribers(first, second)) is not None:
             repeats = self._map_work(second, None, None, subscribers)
             keyed = frozenset(get_keyed_target(w.site) for group in repeats.values() for w in group)
@@ -336,7 +318,7 @@ class _Resends:
 
     def _map_timed_work(
         self, write: StepInstance, first: StepInstance, second: StepInstance
-    ) -> tuple[_Works, _Works]:
+    ) -> tuple[WorkByLabel, WorkByLabel]:
         """Return the work of `first` and of `second`, without parts that can give no new hazard."""
         subscribers = self._select_resent_subscribers(first, second)
         if not (repeats := self._map_work(second, None, None, subscribers)):
@@ -345,10 +327,7 @@ class _Resends:
             # If the writer gets its input from `first`, its work is among the originals.
             is_own = write.attempt.source is not None and first == write.list_path()[0]
             own_work = self._map_local_work(write.attempt) if is_own else {}
-            works = (work for group in repeats.values() for work in group)
-            if all(get_step_target(work.site.step) in self.failed for work in works) or (
-                _is_deduplicated(self._relations.externals, own_work, repeats, self.failed)
-            ):
+            if collect_open_targets(own_work, repeats) <= self.failed:
                 return {}, {}
             targets = frozenset(map(get_label_target, repeats))
             originals = self._map_work(first, targets)
@@ -393,7 +372,7 @@ class _Resends:
 
 @derive_trace(level=WORK_LEVEL + 2)
 def _check_sender(
-    relations: Relations, search: _RowSearch, sent: Channel, sender: str, failed: frozenset[str]
+    relations: Relations, search: RowSearch, sent: Channel, sender: str, failed: frozenset[str]
 ) -> Mapping[str, Any]:
     """Return the `hazards` for the inputs that `sender` begins on `sent`, and the `failed` targets.
 
@@ -403,7 +382,7 @@ def _check_sender(
     resends, channel = _Resends(relations, profile), profile.footprints[search.name].input_channel
     resends.failed.update(failed)
     summary = summarize_sender(relations, sender, sent, channel)[None]
-    settled = _map_settled_shapes(relations, search, summary)
+    settled = map_settled_shapes(relations, search, summary, failed)
     hazards, checked = list[Hazard](), set[tuple[int, InputShape]]()
     sends = iter_path_sends(
         Attempt(relations, sender), sent, channel, settled.keys() == summary.shapes
@@ -417,116 +396,6 @@ def _check_sender(
             checked.update([key] if key[1] in settled else ())
             hazards += resends.iter_write_resends(search, attempt)
     return {"hazards": merge_hazards(hazards), "failed": resends.failed - failed}
-
-
-def _map_settled_shapes(
-    relations: Relations, search: _RowSearch, summary: SenderSummary
-) -> dict[InputShape, _Settlement]:
-    found = ((s, _settle_input(relations, search, s).get(None)) for s in summary.shapes)
-    return {s: each for s, each in found if each and each.tables.isdisjoint(summary.tables)}
-
-
-def _can_give_hazard(
-    relations: Relations, search: _RowSearch, summary: SenderSummary, failed: Set[str]
-) -> bool:
-    """The resend for a settled input can only repeat another send, or replace its provider."""
-    settled = _map_settled_shapes(relations, search, summary)
-    resent = frozenset[Target]().union(*(each.targets for each in settled.values()))
-    if len(settled) < len(summary.shapes) or (resent and summary.is_wide):
-        return True
-    has_provider = any(not service for service, _ in summary.targets)
-    return any(
-        (service, name) in summary.targets or (has_provider and not service)
-        for service, name in resent
-        if name not in failed
-    )
-
-
-@derive_trace(level=WORK_LEVEL + 1)
-def _settle_input(
-    relations: Relations, search: _RowSearch, shape: InputShape
-) -> Mapping[None, _Settlement]:
-    """An input is settled if the writer's own work deduplicates each timed resend for it.
-
-    The send that begins it then gives no hazard. The mapping is empty for any other input.
-    """
-    attempt = Attempt(relations, search.name, dict(shape.fields))
-    write, own_work = (
-        StepInstance(attempt, attempt.flow.steps[search.step_index]),
-        _map_local_work(attempt),
-    )
-    targets = set[Target]()
-    for successor in iter_successors(write, search.names, search.timed_names):
-        sends = list_sends(successor.attempts[-1], get_step_target(write.step))
-        for send in sends if successor.is_timed else ():
-            if can_fan_out(send, is_relayed=False):
-                return {}
-            repeats = _map_sent_work(send)
-            if not _is_deduplicated(relations.externals, own_work, repeats, frozenset()):
-                return {}
-            targets.update(map(get_label_target, repeats))
-    tables = collect_accessed_tables(relations, (search.name, *search.names))
-    return {None: _Settlement(frozenset(targets), tables)}
-
-
-def _map_sent_work(
-    send: StepInstance,
-    targets: frozenset[Target] | None = None,
-    end: Row | None = None,
-    subscribers: tuple[str, ...] | None = None,
-) -> _Works:
-    """Return the work that `send` leads to, but not through a send that the row `end` marks."""
-
-    def is_followed(site: StepInstance) -> bool:
-        return end is None or site == send or not _is_marked_by(site, end)
-
-    selected = {} if subscribers is None else {send: list(subscribers)}
-    sites = iter_all_sites([send], is_followed, targets, False, list_work_sites, selected)
-    return map_work(sites, targets)
-
-
-def _map_local_work(attempt: Attempt) -> _Works:
-    """Return the work of `attempt`, of its callees and of its jobs."""
-    sites = list_work_sites(attempt)
-    return map_work(
-        iter_reached_sites(
-            sites, lambda s: not isinstance(s.step, Publish), list_sites=list_work_sites
-        )
-    )
-
-
-def _is_deduplicated(
-    externals: Mapping[str, External], originals: _Works, repeats: _Works, failed: Set[str]
-) -> bool:
-    """Tell whether each of `repeats` shares a key with an original, and has none that expires.
-
-    Further originals then count only if they share one of its keys too, which is as permanent.
-    """
-
-    def is_stored(key: StoredKey) -> bool:
-        """The key of a provider that stores none counts only between first attempts."""
-        return key.holder[0] != "external" or is_key_stored(externals[key.holder[1]])
-
-    return all(
-        not any(key.retention for key in collect_keys(work.site))
-        and any(
-            any(map(is_stored, pair.shared_keys))
-            for pair in iter_repeats(originals, {label: [work]}, can_be_same_work)
-        )
-        for label, group in repeats.items()
-        for work in group
-        if get_step_target(work.site.step) not in failed
-    )
-
-
-def _is_marked_by(site: StepInstance, row: Row) -> bool:
-    attempt, step = site
-    return attempt.profile.service.name == row.service and any(
-        mark.table == row.table
-        and mark is not step
-        and StepInstance(attempt, mark).get_row() == row
-        for mark in list_marks(attempt.flow, step)
-    )
 
 
 def _can_replace_work(original: Work, repeat: Work) -> bool:

@@ -12,9 +12,9 @@ from retrycheck.lints.attempts import (
     memoize_by_site,
 )
 from retrycheck.lints.call_cycles import list_transitive_callees
-from retrycheck.lints.fan_out import WORK_LEVEL, can_fan_out
+from retrycheck.lints.fan_out import WORK_LEVEL, FanOutError, can_fan_out, iter_all_sites
 from retrycheck.lints.repeated_jobs import list_subscribers
-from retrycheck.lints.repeated_work import Target
+from retrycheck.lints.repeated_work import Target, list_work_sites
 from retrycheck.lints.successors import list_callers
 from retrycheck.lints.work_targets import collect_targets
 from retrycheck.model.expressions import Constant, InputField
@@ -40,14 +40,14 @@ class InputShape(NamedTuple):
 class SenderSummary(NamedTuple):
     """The `shapes` of the inputs from one sender, and the `tables` that their paths access.
 
-    Its sends beside the first of a path lead to work on `targets`. With `is_wide`, any of its sends
-    leads to a wide message.
+    Its sends beside the first of a path lead to work on `targets`. The trace of any of its sends
+    can end with a `FanOutError` for one of `wide_topics`.
     """
 
     shapes: frozenset[InputShape]
     tables: frozenset[tuple[str, str]]
     targets: frozenset[Target]
-    is_wide: bool
+    wide_topics: frozenset[str]
 
 
 def iter_path_sends(
@@ -146,9 +146,18 @@ def summarize_sender(
         frozenset(map(describe_input, last_sends)),
         collect_accessed_tables(relations, names),
         frozenset[Target]().union(*(collect_targets(send, is_relayed=False) for send in others)),
-        any(can_fan_out(send, is_relayed=False) for send in sends),
+        frozenset(topic for send in sends for topic in _list_wide_topics(send)),
     )
     return {None: summary}
+
+
+def _list_wide_topics(send: StepInstance) -> list[str]:
+    try:
+        if can_fan_out(send, is_relayed=False):
+            list(iter_all_sites([send], list_sites=list_work_sites))
+    except FanOutError as error:
+        return list(error.args)
+    return []
 
 
 @derive_relation()

@@ -22,7 +22,9 @@ def derive_trace(level: int) -> Callable[[_Derivation], _Derivation]:
         @functools.wraps(function)
         def get_marked_mapping(relations: Relations, *arguments: Hashable) -> Mapping[Any, Any]:
             values = function(relations, *arguments)
-            return {**values, _HAS_RESOLUTION: True} if create_resolved_view(relations) else values
+            # Outside a query, `relations` is a plain tuple, and no view.
+            is_marked = not isinstance(relations, tuple) and create_resolved_view(relations)
+            return {**values, _HAS_RESOLUTION: True} if is_marked else values
 
         def get_mapping(relations: Relations, *arguments: Hashable) -> Mapping[Any, Any]:
             if _HAS_RESOLUTION in (values := get_marked_mapping(relations, *arguments)):
