@@ -1,6 +1,6 @@
 """Evaluates runs one after another, each in time proportional to how it differs from another."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from retrycheck.model.linking.indexes import find_replaced_keys
@@ -21,11 +21,15 @@ _MIN_CHANGED_LIMIT = 16
 
 @dataclass(frozen=True, slots=True)
 class Evaluation:
-    """`services` and `blockers` are empty unless `missing_checks` is empty."""
+    """`services` and `blockers` are empty unless `missing_checks` is empty.
+
+    `volatile_checks` has each check that the evaluation needs, and that has no durable outcome.
+    """
 
     missing_checks: list[Check]
     services: dict[str, ServiceVerdicts]
     blockers: BlockerMasks = field(default_factory=BlockerMasks)
+    volatile_checks: Sequence[Check] = field(default=(), compare=False)
 
 
 class Evaluator:
@@ -95,7 +99,9 @@ class _State:
             self.graph.update_parts(plan, outcomes)
         if outcomes.missing:
             return Evaluation(list(outcomes.missing), {})
-        return Evaluation([], self.verdicts.copy(), self._fixpoint.copy_masks())
+        return Evaluation(
+            [], self.verdicts.copy(), self._fixpoint.copy_masks(), outcomes.volatile_checks
+        )
 
     def _update_verdicts(self, outcomes: Outcomes) -> bool:
         """Return `False` if the graph first needs another update."""

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from retrycheck.planner.blocker_masks import BlockerMasks, BlockerNumbering, list_bit_indexes
 from retrycheck.planner.graph import PremiseGraph, ReplacedParts
-from retrycheck.premises.checks import Outcomes
+from retrycheck.premises.checks import Outcomes, TransientReads
 from retrycheck.premises.groups import Basis, Summary, has_equal_effect, merge_summaries
 from retrycheck.premises.premises import Premise
 from retrycheck.schema.facts import Fact
@@ -73,7 +73,7 @@ class Fixpoint:
         self._blocked: _Origins = {}
         self._interrupted: _Origins = {}
         self._searched_summaries: dict[Premise, Summary] = {}
-        self._volatile_premises: set[Premise] = set()
+        self._volatile_premises: dict[Premise, TransientReads | None] = {}
         self._masks: dict[Premise, int] = {}
         self._numbering = BlockerNumbering()
 
@@ -89,7 +89,9 @@ class Fixpoint:
     def update_statuses(self, replaced_parts: ReplacedParts, outcomes: Outcomes) -> list[Premise]:
         """Return the premises whose status or whose chains of repeats may have changed."""
         self._numbering.release_bits(self._masks.values())
-        premises = self._graph.find_upstream_premises(self._update_summaries(replaced_parts))
+        premises = self._graph.find_upstream_premises(
+            self._update_summaries(replaced_parts) | self._list_outdated_searches(outcomes)
+        )
         was_duplicating = premises & self.duplicating.keys()
         previous_statuses = {premise: self._forget_status(premise) for premise in premises}
         region = _Region({premise: self.summaries[premise] for premise in premises})
@@ -133,8 +135,7 @@ class Fixpoint:
 
     def _update_summaries(self, replaced_parts: ReplacedParts) -> set[Premise]:
         """Merge the parts that changed, and return the premises that must be decided again."""
-        changed = self._volatile_premises & self._graph.dependents.keys()
-        self._volatile_premises = set()
+        changed = set[Premise]()
         for premise, previous_parts in replaced_parts.items():
             if premise is None:
                 continue
@@ -144,6 +145,11 @@ class Fixpoint:
             elif self._update_summary(premise, previous_parts):
                 changed.add(premise)
         return changed
+
+    def _list_outdated_searches(self, outcomes: Outcomes) -> set[Premise]:
+        """Return the premises whose searches had an outcome that `outcomes` lacks, or none."""
+        volatile = self._volatile_premises.items()
+        return {premise for premise, reads in volatile if not outcomes.repeat_reads(reads)}
 
     def _update_summary(self, premise: Premise, previous_parts: dict[str, Summary | None]) -> bool:
         parts, previous = self._graph.parts[premise], self.summaries.get(premise)
@@ -167,11 +173,18 @@ class Fixpoint:
         ):
             origins.pop(premise, None)
         self._searched_summaries.pop(premise, None)
+        self._volatile_premises.pop(premise, None)
         return self.statuses.pop(premise, None)
 
     def _search_members(self, premise: Premise, outcomes: Outcomes) -> Summary:
         """Summarize again, with search, a premise that fails only through rules' repeats."""
-        volatile_count = outcomes.volatile_count
+        parts, reads = outcomes.track_reads(lambda: self._list_searched_parts(premise, outcomes))
+        if reads != ():
+            self._volatile_premises[premise] = reads
+        self._searched_summaries[premise] = summary = merge_summaries(parts)
+        return summary
+
+    def _list_searched_parts(self, premise: Premise, outcomes: Outcomes) -> list[Summary]:
         parts = []
         for name, part in sorted(self._graph.parts[premise].items()):
             group = self._graph.services[name].get_group(premise)
@@ -182,10 +195,7 @@ class Fixpoint:
             if _has_transient_blocker(premise, searched) and searched.premises - part.successors:
                 searched = replace(searched, premises=searched.premises & part.successors)
             parts.append(searched)
-        if outcomes.volatile_count != volatile_count:
-            self._volatile_premises.add(premise)
-        self._searched_summaries[premise] = summary = merge_summaries(parts)
-        return summary
+        return parts
 
 
 class _Region:

@@ -7,7 +7,7 @@ from weakref import WeakKeyDictionary
 from retrycheck.planner.cascades import CascadeFinder, Chain
 from retrycheck.planner.fixpoint import Fixpoint, PremiseStatus
 from retrycheck.planner.planner import ServicePlan
-from retrycheck.premises.checks import Outcome, Outcomes
+from retrycheck.premises.checks import Outcome, Outcomes, TransientReads
 from retrycheck.premises.groups import Member
 from retrycheck.premises.premises import Premise
 
@@ -35,11 +35,14 @@ class ServiceVerdicts:
     obligations: tuple[ObligationStatus, ...]
 
 
+_Memo = tuple[ServiceVerdicts, TransientReads]
+
+
 class ServiceDecider:
     """Memoizes the verdicts of each service plan, for as long as that exists."""
 
     def __init__(self) -> None:
-        self._memos = WeakKeyDictionary[ServicePlan, dict[Hashable, ServiceVerdicts]]()
+        self._memos = WeakKeyDictionary[ServicePlan, dict[Hashable, _Memo]]()
 
     def decide_service(
         self,
@@ -52,20 +55,19 @@ class ServiceDecider:
         chains = cascades.find_chains(summary.repeat_edges)
         key = (summary, *map(fixpoint.statuses.__getitem__, summary.successors), *chains.items())
         memo = self._memos.setdefault(service, {})
-        verdicts = memo.get(key)
-        if verdicts is None:
-            volatile_count = outcomes.volatile_count
-            statuses = (
-                _decide_obligation(
-                    member, chains.get(member.check, ()), fixpoint.statuses, outcomes
-                )
-                for member in service.obligations.members
-            )
-            verdicts = ServiceVerdicts(tuple(status for status in statuses if status is not None))
-            if outcomes.volatile_count == volatile_count:
-                if len(memo) == _MAX_MEMOIZED_VERDICTS:
-                    del memo[next(iter(memo))]
-                memo[key] = verdicts
+        if (known := memo.get(key)) and outcomes.repeat_reads(known[1]):
+            return known[0]
+        statuses = (
+            _decide_obligation(member, chains.get(member.check, ()), fixpoint.statuses, outcomes)
+            for member in service.obligations.members
+        )
+        verdicts, reads = outcomes.track_reads(
+            lambda: ServiceVerdicts(tuple(status for status in statuses if status is not None))
+        )
+        if reads is not None:
+            if key not in memo and len(memo) == _MAX_MEMOIZED_VERDICTS:
+                del memo[next(iter(memo))]
+            memo[key] = verdicts, reads
         return verdicts
 
 
