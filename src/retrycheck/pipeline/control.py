@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 
 from retrycheck.pipeline.phases import PhaseTimer
+from retrycheck.premises.checks import Outcome
 
 
 class RunControl:
@@ -17,7 +18,8 @@ class RunControl:
     The pipeline keeps `check_count`, the number of checks that the cache lacked so far,
     `running_task_keys`, those of them that have no result yet, `overdue_task_keys`, those that
     were skipped or passed the deadline, and `unstarted_task_keys`, those met after a cancellation.
-    `abandoned_operations` has the operation of each of the last two.
+    `abandoned_operations` has the operation of each of the last two, and `abandoned_outcomes` its
+    outcome. A skipped check of `inherited_outcomes` gets that outcome, whatever the cache has.
     It sets `is_planned` and calls `report_planned` after the first evaluation, the last step that
     may take seconds before the run waits. A run that `is_preload` is planned to its end, even if it
     is cancelled.
@@ -37,6 +39,8 @@ class RunControl:
         self.overdue_task_keys: set[bytes] = set()
         self.unstarted_task_keys: set[bytes] = set()
         self.abandoned_operations: dict[bytes, str] = {}
+        self.abandoned_outcomes: dict[bytes, Outcome] = {}
+        self.inherited_outcomes: dict[bytes, Outcome] = {}
         self.outage_seconds = self.earlier_outage_seconds = 0.0
         self.is_cancelled = self.is_planned = self.is_preload = False
         self.check_count = 0

@@ -53,7 +53,7 @@ class EarlyRollout:
         future = self._check = asyncio.get_running_loop().create_future()
         own = self._control
         control = RunControl(own.deadline_seconds, own.start_time, own.skipped_task_keys)
-        check = None
+        control.inherited_outcomes, check = own.inherited_outcomes, None
         # The later run meets the same error, and reports it.
         with contextlib.suppress(Exception):
             if (base := await load_base()) and not own.is_cancelled:

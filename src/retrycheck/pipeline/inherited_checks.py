@@ -11,6 +11,7 @@ from typing import NamedTuple
 from retrycheck.model.loader import LoadedModel
 from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.rollouts import RunModel
+from retrycheck.premises.checks import Outcome
 from retrycheck.report.build import RenderedReport
 from retrycheck.report.comparison.compare import MODEL_ID, compare_reports, represents_others
 from retrycheck.report.excerpts import open_excerpts
@@ -20,10 +21,14 @@ from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 
 
 class CachedBase(NamedTuple):
-    """The report of a base from cached results. `operations` has that of each other task key."""
+    """The report of a base from cached results.
+
+    `operations` has the operation of each other task key, and `outcomes` its transient outcome.
+    """
 
     report: RenderedReport
     operations: dict[bytes, str]
+    outcomes: dict[bytes, Outcome]
 
 
 class _Effect(NamedTuple):

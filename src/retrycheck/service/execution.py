@@ -76,6 +76,7 @@ class RunExecution:
         has_peer_servers: bool,
         outages: OutageTimer,
         queued_seconds: float = 0.0,
+        recent_overdue_checks: bytes = b"",
     ) -> None:
         self.lease = lease
         self.is_planning = not self._is_isolated()
@@ -85,6 +86,10 @@ class RunExecution:
         self.is_transferable = not lease.is_cancelled
         self.size = count_pages(lease.manifest)
         self._frames = frames
+        # A run with more than the default deadline is meant to finish such checks.
+        may_skip = lease.deadline_seconds <= DEFAULT_DEADLINE_SECONDS and lease.details.base
+        uses_cache = lease.options and lease.options.use_cache
+        self._recent_overdue_checks = recent_overdue_checks if may_skip and uses_cache else b""
         # Expires to end the use of one planner, or the wait for one.
         self._attempt: asyncio.Timeout | None = None
         self._is_wide = False
@@ -208,7 +213,8 @@ class RunExecution:
 
     def _is_base(self) -> bool:
         details = self.lease.details
-        return self.size > 0 and (details.is_publication or details.base is None)
+        is_base = details.is_publication or (details.base is None and not details.is_stand_in)
+        return self.size > 0 and is_base
 
     async def _read_base(self, database: Database) -> StoredModel | None:
         """Return the base if it has the options of this run, and so can share its checks."""
@@ -368,4 +374,5 @@ class RunExecution:
             is_overdue=self._overrun_count > 0,
             owners=scope.policy.owners if (scope := lease.details.policy_scope) else Owners(),
             is_stand_in=lease.details.is_stand_in,
+            recent_overdue_checks=self._recent_overdue_checks,
         )

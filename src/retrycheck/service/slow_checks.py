@@ -8,7 +8,7 @@ long run finishes the base, and later runs use its results.
 import time
 from collections.abc import Callable, Collection
 
-from cachetools import LRUCache
+from cachetools import LRUCache, TTLCache
 
 from retrycheck.batching import iter_batches
 from retrycheck.cluster.statistics import SearchProgress
@@ -24,6 +24,8 @@ BACKLOG_SECONDS = 30.0
 MAX_OVERDUE_CHECK_COUNT = 10_000
 
 _REMEMBERED_CHECK_COUNT = 10_000
+# Each run that skips an overdue check renews it.
+_RECENT_SECONDS = 30.0
 _TASK_KEY_BYTES = 2 * DIGEST_BYTES
 
 
@@ -42,11 +44,20 @@ class SlowCheckTracker:
         self._get_progress = get_progress
         self._seconds = LRUCache[bytes, float](_REMEMBERED_CHECK_COUNT)
         self._passed_deadlines = LRUCache[bytes, float](MAX_OVERDUE_CHECK_COUNT)
+        self._recent_deadlines: TTLCache[bytes, float] = TTLCache(
+            MAX_OVERDUE_CHECK_COUNT, _RECENT_SECONDS
+        )
         self._sample_time = time.monotonic()
 
     def record_overdue_checks(self, task_keys: Collection[bytes], deadline_seconds: float) -> None:
         for key in task_keys:
             self._passed_deadlines[key] = max(self._passed_deadlines.get(key, 0), deadline_seconds)
+            self._recent_deadlines[key] = self._passed_deadlines[key]
+
+    def join_recent_overdue_checks(self, deadline_seconds: float) -> bytes:
+        """Return the keys of those that are recent, and have passed at least `deadline_seconds`."""
+        items = self._recent_deadlines.items()
+        return b"".join(key for key, seconds in items if seconds >= deadline_seconds)
 
     def has_overdue_check(self, task_keys: Collection[bytes], deadline_seconds: float) -> bool:
         """Tell whether one of `task_keys` has passed a deadline of at least `deadline_seconds`."""

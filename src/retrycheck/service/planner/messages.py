@@ -22,7 +22,8 @@ class ExecuteRun(Request, frozen=True):
     With `ownership`, a component that declares something for another makes the run invalid.
     `head_manifest` is that of the run's base, which it would replace. Later runs are likely to be
     edits of one that `is_base`. If it `may_fork`, long computations use further cores.
-    A run that `is_stand_in` starts no check.
+    A run that `is_stand_in` starts no check. If its base lacks one of `overdue_checks`, or of
+    `recent_overdue_checks`, which are of any run, it skips each check that the base lacks.
     A run that `is_overdue` has held a planner past its end, and is only loaded, for its report.
     """
 
@@ -48,6 +49,7 @@ class ExecuteRun(Request, frozen=True):
     is_overdue: bool = False
     owners: Owners = Owners()
     is_stand_in: bool = False
+    recent_overdue_checks: bytes = b""
 
 
 class PreloadModel(Request, frozen=True):

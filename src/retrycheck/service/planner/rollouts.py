@@ -34,6 +34,10 @@ class BaseModels:
         if report.is_complete and report.parts and options.use_cache:
             self._planned[manifest] = _PlannedBase(loaded, options, report)
 
+    def is_finished(self, manifest: bytes, options: RunOptions) -> bool:
+        """Tell whether each check of that base is known to have a result."""
+        return manifest in self._planned and self._planned[manifest].options == options
+
     def find_report(
         self, manifest: bytes, loaded: LoadedModel, options: RunOptions
     ) -> RenderedReport | None:

@@ -23,6 +23,8 @@ def find_recent_model(transaction: Transaction) -> StoredModel | None:
     base_ids, run_ids = list[str](), list[str]()
     for run_id, _, encoded in rows:
         details = decode_details(encoded) or RunDetails()
+        if details.is_stand_in:
+            continue
         if details.base is None or details.is_publication:
             run_ids.append(run_id)
         elif details.base in base_ids:
