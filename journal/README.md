@@ -124,6 +124,7 @@ beside an entry holds its experiment or its losing design.
 - [Comparing the work of two models](comparing-work.md)
 - [An unfinished base](unfinished-base.md)
 - [The cost of the rollout check and of the gate](cost-of-the-gate.md)
+- [Planners follow merges](planners-follow-merges.md)
 
 ## Servers and scheduling
 

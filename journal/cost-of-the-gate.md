@@ -31,3 +31,38 @@ Obligations share long lists of blockers. `BlockerFilter` drops those that no ed
 | **Compare the blockers of each goal once, and join each pair of lists once** | Kept. Other goals enter an issue's comparison only by two flags. A random test compares it with whole lists |
 
 Besides, the uses of a declaration's fields were collected from all operations for each declaration, and each look-up of an operation decoded its obligations again.
+
+The comparison of a topic edit of the busy model took 5.6 to 10 s, and now takes 1.4 to 2.2 s under a profiler.
+The old and the new code gave the same output for the busy model, 43 edits of the tangled company and 19 of an independent one.
+
+## The size of the report
+
+The report of an independently written company with wide handlers had 602 MB, and the comparison decoded much of it for each edit.
+
+| Cause | Change |
+|---|---|
+| `assuming_steps` had 366 MB of digests, of which a tenth were distinct | Each distinct digest once, with `assuming_step_counts` |
+| Each step of a wide handler repeated the definitions of the steps before it: 118 of the remaining 151 MB of a fifth of that company | `earlier_definitions` refers to them |
+| The comparison decoded the steps, blockers and root causes of every obligation that it read | They are decoded on demand |
+| The renderer collected garbage in the middle of a comparison, for about a fifth of its time | It collects after its reply |
+
+| | Before | After |
+|---|---|---|
+| Report of the tangled company | 246 MB | 143 MB |
+| Report of a fifth of the independent company | 151 MB | 46 MB |
+| Comparison of its 19 edits: sum, median | 33.4, 1.9 | 2.1, 0.07 |
+| Comparison of 43 tangled edits: sum, median, maximum | 12.0, 0.14, 3.8 | 7.7, 0.11, 1.7 |
+
+Both members are additions. An older client ignores them, so its own comparison of two new reports sees fewer weakenings of wide handlers.
+
+## A rollout that needs the base
+
+It evaluated the base again, and its attribution repeated its work for each obligation of a blocker and decoded the steps of findings.
+A planner now keeps the report of a finished base, and the model of both releases is rendered without steps. Three removals of a forwarded field in the tangled company went from 4.1, 3.6 and 1.7 to 1.4, 1.3 and 0.56.
+
+## Left
+
+- Planning dominates. An edit of the busiest tangled topic takes 30 to plan, 4.3 to report, 1.9 to evaluate and 0.2 to compare.
+- A rollout with an issue plans the model of both releases, which costs about as much as the edit.
+- The sets of blockers are rebuilt for the whole company, which takes 0.07 to 0.1 of each tangled edit.
+- From an empty cache, the checks of flows and intents are requested only after the whole plan. Services are ordered by their steps, so sagas do not start first.

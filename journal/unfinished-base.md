@@ -32,3 +32,15 @@ None of the first three was built. Skipping at once, without the 30 s, would giv
 The figures before are those of the case's notes. A company of full size was not measured.
 
 **Left.** A check that is running at the deadline of a base starts again in the long run, unless an edit has already started that run. An edit of a receiver behind an unfinished sender is still a weakening, and does not wait for the sender.
+
+## Checks that follow finished ones
+
+On 32 cores, the pull requests of a company whose base had missed its deadline still took 48 to 86 s at the median, and a comment up to 117 s.
+A finished check leads to further ones, such as the search behind a rule's proof. No run had seen those overdue, so each edit waited for them.
+
+- A run skips all that its base lacks from its start, if the base lacks a check that is overdue in it or in a run of the last 30 s. While it waits, it examines the base again each second.
+- The checks that it skips only beside overdue ones are not recorded as overdue. Otherwise the checks of each merge would prolong the backlog without end.
+- A stand-in no longer counts as a base for the planners to follow.
+- The memos of summaries, verdicts and searched premises keep the unfinished outcomes that they read, and an edit takes those outcomes from its base. Before, each edit derived and rendered every unknown obligation again.
+  The memos alone gained nothing: the first evaluation of an edit lacked the outcomes, and undid all that depended on them. They are now offered before it.
+- Unfinished checks get named digests only while a run has at most 32 of them, instead of 256. One takes up to 50 ms. Without it, the comparison does not recognize a renamed check.
