@@ -22,6 +22,7 @@ from tests.support.tiny_models import build_slice
 
 MEMORY_BYTES = 16 << 20
 EXACT_REDUCTIONS = tuple(set(Reduction) - {Reduction.RELAXATION})
+UNPOOLED_REDUCTIONS = tuple(set(Reduction) - {Reduction.POOLS})
 FIELDS = "id: string, group: [one]"
 TABLES = "items: {key: id, columns: {n: int, version: int}, initial: {n: 0, version: 0}}"
 READ = "{read: items, key: input.group, as: item}"
@@ -106,7 +107,10 @@ def test_atomic_starts_remove_states_from_the_relaxed_search():
     search = ScenarioSearch(build_counter_slice(steps, "idempotency: true"), "may", True)
     atomic_count, relaxed_count = (
         sum(record.state_count for record in search_all(lower_search(search, reductions)).records)
-        for reductions in (Reduction, set(Reduction) - {Reduction.ATOMIC_STARTS})
+        for reductions in (
+            UNPOOLED_REDUCTIONS,
+            set(UNPOOLED_REDUCTIONS) - {Reduction.ATOMIC_STARTS},
+        )
     )
     assert 2 * atomic_count < relaxed_count
 
@@ -169,7 +173,7 @@ def compare_slice(slice_, seed):
     semantics = random.Random(seed).choice(["may", "must"])
     scenario_search = ScenarioSearch(slice_, semantics, use_reductions=True)
     return compare_with_plain_search(
-        scenario_search, [tuple(Reduction)], 5, MEMORY_BYTES, seed, EXACT_REDUCTIONS
+        scenario_search, [UNPOOLED_REDUCTIONS], 5, MEMORY_BYTES, seed, EXACT_REDUCTIONS
     )
 
 

@@ -179,7 +179,7 @@ def test_integer_overflow_is_a_limit():
 
 @pytest.mark.parametrize(
     "reduction",
-    [each for each in Reduction if each not in (Reduction.DEAD_VALUES, Reduction.ATOMIC_STARTS)],
+    sorted(set(Reduction) - {Reduction.DEAD_VALUES, Reduction.ATOMIC_STARTS, Reduction.POOLS}),
     ids=lambda each: each.name,
 )
 def test_each_reduction_removes_states(reduction):

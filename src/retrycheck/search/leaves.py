@@ -8,7 +8,7 @@ from retrycheck.search.decoding import decode_actions, decode_summary
 from retrycheck.search.kernel.enums import Precision
 from retrycheck.search.kernel.exploration.explorer import Explorer, Progress
 from retrycheck.search.kernel.exploration.leaves import Extent, LeafRun, run_leaf
-from retrycheck.search.kernel.tables import MAX_INPUT_COUNT, Reduction
+from retrycheck.search.kernel.tables import MAX_INPUT_COUNT
 from retrycheck.search.kernel.terms import TAG_BITS, TAG_MASK
 from retrycheck.search.lowering.model import LoweredSearch
 from retrycheck.search.native.loader import KernelAbortError, call_kernel
@@ -60,9 +60,7 @@ class LeafRunner:
     def load_leaf(self, leaf: Leaf, mode: LeafMode, extent: Extent) -> None:
         run, valuation, symmetry = self.run, self._valuation, mode.symmetry
         # A partitioned search must cover its leaf, which a fused one does not.
-        is_exact = Reduction.RELAXATION not in self._lowered.reductions or (
-            extent == Extent.BASELINE and mode.precision == Precision.FUSED
-        )
+        is_exact = extent == Extent.BASELINE and mode.precision == Precision.FUSED
         self._scenario.precision = Precision.EXACT if is_exact else mode.precision
         valuation.trail.count = 0
         self.work_count += _LEAF_WORK_COUNT

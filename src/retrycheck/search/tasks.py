@@ -34,6 +34,12 @@ from retrycheck.slices.searches import SearchTask
 
 UNDECIDED_CONSTRAINTS_LIMIT = "the constraints on the values of a scenario were too hard to solve"
 _MAX_HINT_NAME_COUNT = 5
+_REDUCTIONS = {
+    Precision.POOLED: Reduction.POOLS,
+    Precision.ATOMIC: Reduction.ATOMIC_STARTS,
+    Precision.RELAXED: Reduction.RELAXATION,
+    Precision.FUSED: Reduction.RELAXATION,
+}
 
 
 class TaskSettings(Value, frozen=True):
@@ -57,9 +63,15 @@ def list_symmetric_orders(lowered: LoweredSearch, space: ValueSpace) -> list[tup
 
 
 def create_cube_queue(lowered: LoweredSearch, space: ValueSpace, task: SearchTask) -> CubeQueue:
-    is_atomic = Reduction.ATOMIC_STARTS in lowered.reductions
-    first_precision = Precision.ATOMIC if is_atomic else Precision.RELAXED
-    return CubeQueue(space, task.cube, list_symmetric_orders(lowered, space), first_precision)
+    precisions = [each for each, needed in _REDUCTIONS.items() if needed in lowered.reductions]
+    orders = list_symmetric_orders(lowered, space)
+    return CubeQueue(space, task.cube, orders, [*precisions, Precision.EXACT])
+
+
+def needs_next_precision(mode: LeafMode, reason: Abort) -> bool:
+    """A pooled search can reach a limit in an execution that the bounds exclude."""
+    is_pooled = mode.precision == Precision.POOLED
+    return reason == Abort.IMPRECISE or (is_pooled and reason != Abort.EXCLUDED_ROW)
 
 
 class TaskSearch:
@@ -124,6 +136,7 @@ class TaskSearch:
         self, leaf: Leaf, mode: LeafMode, poll_large_leaf: Callable[[], None] | None
     ) -> None:
         runner, queue = self._runner, self._queue
+        first_expansion = runner.expansion_count
         try:
             runner.load_leaf(leaf, mode, Extent.VERDICT)
             progress = runner.run_quota(self._settings.large_expansion_count)
@@ -140,7 +153,9 @@ class TaskSearch:
             self._handle_abort(leaf, mode, error.reason)
             return
         if progress != Progress.PAUSED:
-            self._finish_leaf(leaf, runner.read_trail())
+            is_pooled = mode.precision == Precision.POOLED  # Its states have no symmetry.
+            pooled_count = is_pooled * (runner.expansion_count - first_expansion)
+            self._finish_leaf(leaf, runner.read_trail(), pooled_count)
         elif poll_large_leaf is None:
             queue.delegate_leaf(leaf, runner.read_trail(), mode)
         else:
@@ -154,21 +169,21 @@ class TaskSearch:
             raise _InterruptedError
         if reason == Abort.ASYMMETRIC:
             self._queue.restart_leaf(leaf, self._runner.read_trail(), mode)
-        elif reason == Abort.IMPRECISE:
+        elif needs_next_precision(mode, reason):
             self._queue.refine_leaf(leaf, mode)
         else:
             if reason != Abort.EXCLUDED_ROW:
                 self._limit = self._limit or LIMIT_REASONS[reason]
             self._queue.split_leaf(leaf, self._runner.read_trail())
 
-    def _finish_leaf(self, leaf: Leaf, trail: list[int]) -> None:
+    def _finish_leaf(self, leaf: Leaf, trail: list[int], pooled_count: int) -> None:
         state_count, digest = self._runner.finish_leaf()
         self._leaf_count += 1
         self._state_count += state_count
         self._digest = (self._digest + digest) & DIGEST_MASK
         if self._violation is None:
             self._queue.split_leaf(leaf, trail)
-            if state_count >= self._settings.permuted_state_count:
+            if max(state_count, pooled_count) >= self._settings.permuted_state_count:
                 self._queue.add_images(leaf, trail)
 
     def _build_result(self) -> TaskResult:

@@ -136,9 +136,26 @@ def has_atomic_starts(machine: Machine) -> bool:
 
 
 @inlined
+def is_pooled(machine: Machine) -> bool:
+    return machine.scenario.precision == Precision.POOLED and not machine.scenario.is_baseline
+
+
+@inlined
+def is_fusible(machine: Machine, operation: Operation) -> bool:
+    """A pooled search ignores the limits of members, and no retry window applies to it."""
+    return operation.can_fuse or machine.scenario.precision == Precision.POOLED
+
+
+@inlined
+def is_start_observed(operation: Operation) -> bool:
+    """Without an order, a retry equals a first delivery."""
+    return not operation.can_retry or operation.ordering != NONE or operation.waiting != NONE
+
+
+@inlined
 def is_fused(machine: Machine) -> bool:
     """Return whether the actor starts with its first block, and ends with its last."""
-    can_fuse = get_operation(machine, machine.actor.input_index).can_fuse
+    can_fuse = is_fusible(machine, get_operation(machine, machine.actor.input_index))
     if machine.model.is_composed:
         return can_fuse and uses_reduction(machine, Reduction.ATOMIC_BLOCKS)
     return can_fuse and not is_exact(machine)
@@ -146,7 +163,7 @@ def is_fused(machine: Machine) -> bool:
 
 @inlined
 def has_relaxed_deliveries(machine: Machine, input_index: int) -> bool:
-    return is_relaxed(machine) and get_operation(machine, input_index).can_fuse
+    return is_relaxed(machine) and is_fusible(machine, get_operation(machine, input_index))
 
 
 @compiled

@@ -8,6 +8,7 @@ first `Dictionary.slot_count` cells are the slots, which share one dictionary of
 
 from enum import IntEnum
 
+from retrycheck.search.kernel.stacks import Stack
 from retrycheck.search.kernel.terms import NULL, TermStore, get_term, make_number, make_pair
 from retrycheck.search.native.primitives import Abort, abort, compiled, inlined
 from retrycheck.search.native.records import Record, Table, Vector
@@ -69,6 +70,7 @@ class CellKind(IntEnum):
     OBSERVATION = 40  # The name of a history, and an entry: see `transitions.observations`.
     REUSES = 41  # Operation: see `continuations.reuse`.
     LATEST_INPUT = 42  # Operation and the name of a row: the same.
+    COMMIT_COUNT = 43  # Input and point: see `reductions.pools`.
 
 
 class Cell(Record):
@@ -99,7 +101,11 @@ class Item(Record):
 
 
 class AttemptItem(Record):
-    """An entry of the dictionary of attempts. `is_listening` is set if an event can change it."""
+    """An entry of the dictionary of attempts. `is_listening` is set if an event can change it.
+
+    Only a pooled search reads the members from `is_poolable` on. `generated_values` has a bit for
+    each item of `Dictionary.generated_values` that the attempt holds.
+    """
 
     term: int
     hash_value: int
@@ -112,12 +118,17 @@ class AttemptItem(Record):
     is_listening: bool
     is_witness: bool
     can_pause: bool
+    is_poolable: bool
+    is_monitored: bool
+    generated_values: int
 
 
 class Dictionary(Record):
     """`codes` is the current state, one code for each cell, and `next_codes` a successor of it.
 
     `revision` counts the additions of codes. `is_outgrown` is set while some field is too narrow.
+    In a pooled search, `generated_values` lists those that poolable attempts have held, and
+    `pooled_values` has a bit for each that a member of the current pool holds.
     """
 
     slot_count: int
@@ -126,6 +137,8 @@ class Dictionary(Record):
     attempt_count: int
     revision: int
     is_outgrown: bool
+    pooled_values: int
+    generated_values: Stack
     terms: TermStore
     cells: Table[Cell]
     items: Table[Item]

@@ -115,10 +115,11 @@ class EventKind(IntEnum):
 class Precision(IntEnum):
     """Which executions the main search of a leaf has. A leaf tries them in this order."""
 
-    ATOMIC = 0  # `RELAXED`, in which all attempts but a witness start with their first effect.
-    RELAXED = 1  # A superset, which can only prove.
-    FUSED = 2  # A subset, which can only find a violation.
-    EXACT = 3
+    POOLED = 0  # A superset of `RELAXED`, whose states do not combine attempts.
+    ATOMIC = 1  # `RELAXED`, in which all attempts but a witness start with their first effect.
+    RELAXED = 2  # A superset, which can only prove.
+    FUSED = 3  # A subset, which can only find a violation.
+    EXACT = 4
 
 
 class Status(IntEnum):

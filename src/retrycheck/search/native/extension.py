@@ -304,6 +304,7 @@ _EMITTERS: dict[Callable[..., Any], Callable[..., Any]] = {
     primitives.advance_pointer: lambda builder, pointer, offset: builder.gep(pointer, [offset]),
     primitives.prefetch: _emit_prefetch,
     primitives.find_zero_or_match: _emit_line_search,
+    primitives.count_trailing_zeros: lambda builder, word: builder.cttz(word, cgutils.false_bit),
     primitives.add_wrapping: ir.IRBuilder.add,
     primitives.subtract_wrapping: ir.IRBuilder.sub,
     primitives.multiply_folding: _emit_folded_product,

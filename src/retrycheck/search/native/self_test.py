@@ -11,6 +11,7 @@ from retrycheck.search.native.primitives import (
     add_wrapping,
     advance_pointer,
     compiled,
+    count_trailing_zeros,
     entry_point,
     find_zero_or_match,
     get_pointer,
@@ -48,5 +49,5 @@ def _read_words(test: SelfTest) -> tuple[int, int]:
 @entry_point
 def run_self_test(test: SelfTest) -> int:
     word, match_index = _read_words(test)
-    total = add_wrapping(_LARGE_WORD, _LARGE_WORD - word)
+    total = add_wrapping(_LARGE_WORD, _LARGE_WORD - word) + count_trailing_zeros(word)
     return subtract_wrapping(multiply_folding(total, _LARGE_WORD), match_index)

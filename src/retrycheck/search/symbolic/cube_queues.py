@@ -3,7 +3,7 @@
 from collections import Counter, deque
 
 from retrycheck.search.kernel.enums import Precision
-from retrycheck.search.symbolic.images import ImageSet
+from retrycheck.search.symbolic.images import ImageSet, list_sorting_literals
 from retrycheck.search.symbolic.spaces import Cube, Leaf, ValueSpace, list_literals
 from retrycheck.search.symbolic.work_lists import (
     LeafMode,
@@ -33,14 +33,18 @@ class CubeQueue:
         space: ValueSpace,
         content: bytes,
         orders: list[tuple[int, ...]],
-        first_precision: Precision,
+        precisions: list[Precision],
     ) -> None:
-        self._first_precision = first_precision
+        self._precisions = precisions
         work = decode_work_list(space, content)
         self._space = space
         self._pending = deque(work.cubes)
-        self._images = ImageSet(space, orders, work.covered_regions)
         self._shares_images = len(orders) >= _MIN_SHARED_ORDER_COUNT
+        if not content and self._shares_images and Precision.POOLED in precisions:
+            sorting = list_sorting_literals(space, orders)
+            cubes = (space.create_cube((*list_literals(cube), *sorting)) for cube, _ in work.cubes)
+            self._pending = deque(map(PendingCube, cubes))
+        self._images = ImageSet(space, orders, work.covered_regions)
         self._large_cubes: list[PendingCube] = []
         self.starts_large = work.is_large
         self.new_cube_count = 0
@@ -55,7 +59,8 @@ class CubeQueue:
         if (leaf := self._space.create_leaf(cube)) is None:
             return None
         if (image := self._images.find_image(leaf)) is None:
-            return leaf, mode._replace(precision=max(mode.precision, self._first_precision))
+            precision = min(each for each in self._precisions if each >= mode.precision)
+            return leaf, mode._replace(precision=precision)
         self.split_leaf(leaf, image)
         return None
 

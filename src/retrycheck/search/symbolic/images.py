@@ -10,6 +10,9 @@ from itertools import permutations, product
 from math import factorial, prod
 
 from retrycheck.search.kernel.tables import NONE, Model, Monitor
+from retrycheck.search.kernel.terms import TAG_BITS
+from retrycheck.search.kernel.values import CAN_BE_INTEGER
+from retrycheck.search.symbolic.atoms import NOT_POSITIVE, Atom, add_terms
 from retrycheck.search.symbolic.spaces import Leaf, ValueSpace
 
 _MAX_ORDER_COUNT = 120
@@ -43,6 +46,28 @@ def list_input_orders(
         targets = dict(zip(sources, (index for group in images for index in group), strict=True))
         orders.append(tuple(targets[index] for index in range(len(operations))))
     return orders[1:]
+
+
+def list_sorting_literals(space: ValueSpace, orders: list[tuple[int, ...]]) -> list[int]:
+    """Return literals that some order makes true of each scenario, so that they lose no finding.
+
+    They sort the inputs that `orders` exchange by one integer field. Without them, each order of
+    four amounts has leaves of its own.
+    """
+    layout, literals = space.layout, []
+    messages = layout.domain.messages
+    if layout.domain.increasing_fields or any(
+        messages[index] != messages[image] for order in orders for index, image in enumerate(order)
+    ):
+        return []
+    for index, fields in enumerate(layout.fields):
+        names = (n for n, v in fields.items() if layout.flags[v >> TAG_BITS] == CAN_BE_INTEGER)
+        later = min((order[index] for order in orders if order[index] > index), default=None)
+        name = next((name for name in names if messages[index][name].has_integers), None)
+        if later is not None and name is not None:
+            difference = add_terms(0, ((fields[name], 1), (layout.fields[later][name], -1)))
+            literals.append(space.table.add_literal(Atom(NOT_POSITIVE, difference), True))
+    return literals
 
 
 class ImageSet:

@@ -23,7 +23,7 @@ class SymmetryLevel(IntEnum):
 
 class LeafMode(NamedTuple):
     symmetry: SymmetryLevel = SymmetryLevel.FULL
-    precision: Precision = Precision.ATOMIC
+    precision: Precision = Precision.POOLED
 
 
 class PendingCube(NamedTuple):

@@ -10,7 +10,7 @@ the capacity admits the same executions. A cell names the latest input, which a 
 Otherwise only an order and a retry window relate inputs by position or parent, and exclude this.
 """
 
-from retrycheck.search.kernel.accessors import is_relaxed
+from retrycheck.search.kernel.accessors import is_pooled, is_relaxed
 from retrycheck.search.kernel.cells import CellKind, encode_value, find_cell, find_cell_of
 from retrycheck.search.kernel.enums import Status
 from retrycheck.search.kernel.machine import Machine
@@ -32,6 +32,7 @@ def _can_reuse_inputs(machine: Machine, operation_index: int) -> bool:
     model, operation = machine.model, machine.model.operations[operation_index]
     return (
         is_relaxed(machine)
+        and not is_pooled(machine)  # The slots do not show which attempts run.
         and model.monitor == Monitor.INVARIANTS
         and len(model.retentions) == 0
         and not model.has_late_calls

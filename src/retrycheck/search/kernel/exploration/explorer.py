@@ -5,6 +5,7 @@ The log of the visited set is the queue: the entries from `next_index` on are th
 
 from enum import IntEnum
 
+from retrycheck.search.kernel.accessors import is_pooled
 from retrycheck.search.kernel.exploration.enabled_moves import Expander
 from retrycheck.search.kernel.exploration.inputs import activate_inputs
 from retrycheck.search.kernel.exploration.layout import (
@@ -13,6 +14,12 @@ from retrycheck.search.kernel.exploration.layout import (
     widen_layout,
 )
 from retrycheck.search.kernel.exploration.memo import OBSERVER, clear_memo, get_root
+from retrycheck.search.kernel.exploration.pooled_search import (
+    Pools,
+    expand_core,
+    is_pending,
+    start_pools,
+)
 from retrycheck.search.kernel.exploration.saturation import Walker, saturate_dictionaries
 from retrycheck.search.kernel.exploration.state_table import (
     MIN_INDEX_LENGTH,
@@ -62,6 +69,7 @@ class Explorer(Record):
     expander: Expander
     table: StateTable
     walker: Walker
+    pools: Pools
     parent_bits: Vector
     batch: Vector
     batch_parents: Vector
@@ -99,7 +107,7 @@ def start_search(explorer: Explorer, inputs: int, is_baseline: bool) -> None:
     activate_inputs(scenario)
     scenario.attempt_limit = machine.model.concurrency
     if is_baseline:
-        is_serial = machine.model.monitor == Monitor.RECOVERABILITY
+        is_serial = machine.model.monitor == Monitor.RECOVERABILITY or scenario.has_partial_baseline
         scenario.attempt_limit = 1 if is_serial else scenario.input_capacity
         scenario.is_skipped = False
         scenario.totals.count = scenario.returning_inputs = scenario.returning_operations = 0
@@ -117,6 +125,8 @@ def start_search(explorer: Explorer, inputs: int, is_baseline: bool) -> None:
     fill_words(explorer.batch_parents, BATCH_LENGTH, NONE)
     fill_words(explorer.parent_bits, explorer.parent_word_count, 0)
     _insert_batch(explorer, 1)
+    machine.dictionary.pooled_values = 0
+    start_pools(explorer.pools)
 
 
 @compiled
@@ -146,9 +156,29 @@ def _expand_batch(explorer: Explorer) -> bool:
 
 
 @compiled
+def _continue_pooled_search(explorer: Explorer) -> int:
+    pools, table = explorer.pools, explorer.table
+    while explorer.next_index < table.count:
+        if explorer.quota <= 0:
+            return Progress.PAUSED
+        if is_pending(pools, explorer.next_index):
+            cost = expand_core(explorer.expander, table, pools, explorer.next_index)
+            if cost == NONE:
+                return Progress.VIOLATED
+            explorer.quota -= cost
+        else:
+            explorer.next_index += 1
+        if explorer.next_index == table.count and pools.first_pending != NONE:
+            explorer.next_index, pools.first_pending = pools.first_pending, NONE
+    return Progress.COMPLETE
+
+
+@compiled
 def continue_search(explorer: Explorer) -> int:
     """Search until the frontier is empty, a state violates the goal or the quota is spent."""
     machine, layout, table = explorer.expander.machine, explorer.expander.layout, explorer.table
+    if is_pooled(machine):
+        return _continue_pooled_search(explorer)
     while explorer.next_index < table.count:
         if explorer.quota <= 0:
             return Progress.PAUSED

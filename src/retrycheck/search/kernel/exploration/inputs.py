@@ -1,6 +1,11 @@
 """Derive `Scenario.inputs`: classes, runtime facts and lineage, also of arisen inputs."""
 
-from retrycheck.search.kernel.accessors import get_operation, make_fixed_name, pack_fields
+from retrycheck.search.kernel.accessors import (
+    get_operation,
+    is_fusible,
+    make_fixed_name,
+    pack_fields,
+)
 from retrycheck.search.kernel.cells import CellKind, find_cell_of
 from retrycheck.search.kernel.continuations.lineage import is_same_message
 from retrycheck.search.kernel.enums import Arisen, Precision
@@ -102,12 +107,16 @@ def _relate_input(machine: Machine, input_index: int) -> None:
         if not _is_used(scenario, index):
             continue
         other = scenario.inputs[index]
-        if _holds_condition(machine, sharing[other.operation], input_index, index):
+        if scenario.precision != Precision.POOLED and _holds_condition(
+            machine, sharing[other.operation], input_index, index
+        ):
             current.member_inputs |= 1 << index
             if NONE < get_operation(machine, index).member_limit < machine.model.concurrency:
                 current.can_become_stale = operation.has_overlapping_handoff
         if index < input_index and other.operation == current.operation:
-            is_ordered = scenario.precision > Precision.RELAXED or not operation.can_fuse
+            is_ordered = scenario.precision > Precision.RELAXED or not is_fusible(
+                machine, operation
+            )
             is_earlier = is_ordered and _holds_condition(
                 machine, operation.ordering, index, input_index
             )

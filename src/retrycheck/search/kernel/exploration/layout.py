@@ -1,6 +1,6 @@
 """The positions of the cells in a packed state, which follow the growth of their dictionaries."""
 
-from retrycheck.search.kernel.accessors import uses_reduction
+from retrycheck.search.kernel.accessors import is_pooled, uses_reduction
 from retrycheck.search.kernel.cells import Cell, CellKind
 from retrycheck.search.kernel.exploration.state_table import (
     MAX_WORD_COUNT,
@@ -130,10 +130,14 @@ def _plan_layout(machine: Machine, layout: Layout) -> None:
 
 @compiled
 def _is_compared(machine: Machine, cell: Cell) -> bool:
-    """The only budgets of a baseline are the marks that restrict its continuations."""
+    """The only budgets of a baseline are the marks that restrict its continuations.
+
+    A pooled search compares none, since each core has a pool of its own.
+    """
     kind = get_payload(get_element(machine.terms, cell.name, 0))
     is_mark = kind == CellKind.FAULTED_INPUTS or kind == CellKind.EARLY_INPUTS
-    return cell.is_budget and (is_mark or not machine.scenario.is_baseline)
+    is_budget = cell.is_budget and not is_pooled(machine)
+    return is_budget and (is_mark or not machine.scenario.is_baseline)
 
 
 @compiled

@@ -3,6 +3,9 @@
 A leaf takes these searches in turn: a baseline, if the goal has one, and a main search for each of
 its components; and, unless those were independent and show no violation, the same two for all
 inputs together.
+
+For idempotency, a pooled search first takes only the totals of the baseline's serial executions.
+Fewer totals can only add violations, so the rest are needed only after one.
 """
 
 from enum import IntEnum
@@ -65,8 +68,13 @@ class LeafRun(Record):
 
 @compiled
 def _start_inputs(run: LeafRun, inputs: int) -> None:
+    machine = run.explorer.expander.machine
     run.remaining_inputs &= ~inputs
-    start_search(run.explorer, inputs, run.explorer.expander.machine.model.has_baseline)
+    machine.scenario.has_partial_baseline = (
+        machine.scenario.precision == Precision.POOLED
+        and machine.model.monitor == Monitor.IDEMPOTENCY
+    )
+    start_search(run.explorer, inputs, machine.model.has_baseline)
 
 
 @compiled
@@ -113,6 +121,10 @@ def _start_next_search(run: LeafRun, is_violated: bool) -> bool:
         return _start_leaf(run, machine.valuation.is_grouped)
     if scenario.bound_arisen != NULL or not scenario.are_inputs_related:
         bind_inputs(machine, NULL)
+    if is_violated and scenario.has_partial_baseline:
+        scenario.has_partial_baseline = False
+        start_search(explorer, scenario.active_roots, True)
+        return True
     if scenario.is_baseline and machine.model.monitor == Monitor.RECOVERABILITY:
         monitored_inputs = scenario.active_roots & scenario.monitored_inputs
         scenario.is_skipped = monitored_inputs & ~scenario.returning_inputs != 0

@@ -16,9 +16,9 @@ from retrycheck.search.kernel.machine import Machine, Memo, Move
 from retrycheck.search.kernel.stacks import Stack, clear_cache, extend_stack, push_word
 from retrycheck.search.kernel.tables import MAX_INPUT_COUNT, NONE
 from retrycheck.search.kernel.terms import NULL
-from retrycheck.search.kernel.transitions.attempts import encode_attempt
 from retrycheck.search.kernel.transitions.deliveries import run_input
 from retrycheck.search.kernel.transitions.observer import run_observer
+from retrycheck.search.kernel.transitions.private_values import encode_acting_attempt
 from retrycheck.search.kernel.transitions.steps import run_atomic_start, run_attempt
 from retrycheck.search.kernel.transitions.transition import (
     derive_answer,
@@ -147,7 +147,7 @@ def _append_move(machine: Machine, first_move: int) -> None:
     if memo.move_count == len(memo.moves) or (memo.move_count - first_move + 1) >> _LEAF_COUNT_BITS:
         abort(Abort.STATE_TOO_WIDE)
     move = memo.moves[memo.move_count]
-    move.attempt_code = encode_attempt(machine, machine.actor) if transition.has_attempt else 0
+    move.attempt_code = encode_acting_attempt(machine) if transition.has_attempt else 0
     move.start, move.write_count, move.is_violation = memo.words.count, 0, transition.is_violation
     for index in range(0, transition.writes.count, 2):
         cell_index = transition.writes.words[index]
@@ -186,6 +186,7 @@ def _compute_moves(machine: Machine, actor: int) -> int:
         transition.is_excluded = transition.has_counted = False
         transition.is_atomic = transition.awaits_effect = False
         transition.writes.count = transition.events.count = transition.actions.count = 0
+        transition.own_values.count = 0
         transition.choice_index, transition.past_visit, transition.marked_step = 0, NULL, NONE
         transition.changed_rows = transition.sent_messages = NULL
         if machine.model.has_consumers:

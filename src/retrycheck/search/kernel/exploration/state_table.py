@@ -219,6 +219,7 @@ def _insert_state(table: StateTable, state: Pointer, item: int, word_count: int)
             if _have_equal_cores(state, member, get_pointer(table.budget_bits, 0), word_count):
                 break
         slot = (slot + 1) & (table.index_length - 1)
+    table.chunk_slots[item] = slot
     head, log_index = index[slot] & _POSITION_MASK, table.count
     if not (_join_antichain(table, state, head, word_count) if table.has_budgets else head == 0):
         return NOT_INSERTED
@@ -314,6 +315,19 @@ def reserve_states(table: StateTable, count: int) -> None:
     check_memory(table, table.count + count, table.word_count, index_length)
     while table.index_length < index_length:
         _double_index(table)
+
+
+@inlined
+def intern_state(table: StateTable, state: Pointer) -> int:
+    """Return the log index of `state`, and add it if it is new.
+
+    The table must have no budgets, and `reserve_states` must have made room.
+    """
+    budget_bits = get_pointer(table.budget_bits, 0)
+    hash_value = table.chunk_hashes[0] = hash_core(state, budget_bits, table.word_count)
+    table.chunk_slots[0] = _get_home_slot(hash_value, table.index_length)
+    _insert_state(table, state, 0, table.word_count)
+    return (table.index[table.chunk_slots[0]] & _POSITION_MASK) - 1
 
 
 @entry_point

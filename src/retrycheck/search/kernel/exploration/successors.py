@@ -31,7 +31,7 @@ NO_ROOM = -2
 
 
 @compiled
-def _compute_masks(machine: Machine, word_count: int) -> None:
+def compute_masks(machine: Machine, word_count: int) -> None:
     """Translate the writes of the moves that are new, or that a new layout has made new."""
     memo = machine.memo
     if 2 * word_count * memo.move_count > len(memo.masks):
@@ -128,7 +128,7 @@ def expand_state(expander: Expander, state: Pointer, output: Vector) -> int:
     if machine.dictionary.is_outgrown:
         return 0
     if machine.memo.masked_count < machine.memo.move_count:
-        _compute_masks(machine, word_count)
+        compute_masks(machine, word_count)
     if uses_input_symmetry(machine):
         sum_signatures(machine, expander.layout)
     if word_count == 1:

@@ -23,6 +23,7 @@ a poller and ordered ones observe their order, and they keep it. A trace numbers
 
 from retrycheck.search.kernel.accessors import get_input_map, get_operation, uses_reduction
 from retrycheck.search.kernel.cells import encode_value, find_cell, get_item
+from retrycheck.search.kernel.enums import Precision
 from retrycheck.search.kernel.machine import MAX_SYMMETRIC_INPUT_COUNT, Machine, Symmetry
 from retrycheck.search.kernel.stacks import extend_stack
 from retrycheck.search.kernel.tables import NONE, Reduction, get_list
@@ -140,6 +141,7 @@ def find_symmetries(machine: Machine) -> None:
     symmetry.permutation_count = 1
     if (
         not uses_reduction(machine, Reduction.INPUT_SYMMETRY)
+        or scenario.precision == Precision.POOLED
         or not 1 < scenario.input_count <= MAX_SYMMETRIC_INPUT_COUNT
     ):
         return

@@ -4,7 +4,9 @@ from enum import IntEnum
 
 from retrycheck.search.kernel.accessors import get_operation
 from retrycheck.search.kernel.cells import NO_PROFILE, record_new_code
+from retrycheck.search.kernel.enums import Precision
 from retrycheck.search.kernel.machine import Attempt, Machine
+from retrycheck.search.kernel.stacks import push_word
 from retrycheck.search.kernel.tables import NONE, get_list
 from retrycheck.search.kernel.terms import (
     NULL,
@@ -15,13 +17,15 @@ from retrycheck.search.kernel.terms import (
     get_elements,
     get_payload,
     get_term,
+    has_generated,
     make_number,
     make_value,
     pop_term,
+    push_elements,
     push_operand,
 )
 from retrycheck.search.kernel.words import fill_words
-from retrycheck.search.native.primitives import Abort, abort, compiled
+from retrycheck.search.native.primitives import Abort, abort, compiled, get_slice
 from retrycheck.search.native.records import Vector
 
 
@@ -47,8 +51,10 @@ _FOLLOWS_WORK = 8
 _HAS_STALE_SKIP = 16
 _IS_UNMONITORED = 32
 _IS_WITNESS = 64
+_HAS_OWN_VALUE = 128
 # The higher bits of the flags hold `awaited_input` plus 1.
-_FLAG_COUNT = 7
+_FLAG_COUNT = 8
+_MAX_POOLED_VALUE_COUNT = 62
 
 
 @compiled
@@ -138,7 +144,7 @@ def _unpack_race_state(attempt: Attempt, members: Vector) -> None:
 def create_attempt(machine: Machine, attempt: Attempt, input_index: int) -> None:
     operation = get_operation(machine, input_index)
     attempt.input_index, attempt.point = input_index, operation.entry_point
-    attempt.awaited_input = NONE
+    attempt.awaited_input, attempt.has_own_value = NONE, False
     attempt.is_stale = attempt.ran_statement = attempt.is_unmonitored = attempt.is_witness = False
     attempt.is_disconnected = attempt.follows_work = attempt.has_stale_skip = False
     attempt.visits = attempt.assigned_cells = attempt.overwritten_cells = NULL
@@ -160,7 +166,12 @@ def _get_live_registers(machine: Machine, attempt: Attempt) -> Vector:
 
 @compiled
 def load_attempt(machine: Machine, attempt: Attempt, code: int) -> None:
-    elements = get_elements(machine.terms, machine.dictionary.attempts[code].term)
+    unpack_attempt(machine, attempt, machine.dictionary.attempts[code].term)
+
+
+@compiled
+def unpack_attempt(machine: Machine, attempt: Attempt, term: int) -> None:
+    elements = get_elements(machine.terms, term)
     create_attempt(machine, attempt, get_payload(elements[_Element.INPUT]))
     attempt.point = get_payload(elements[_Element.POINT])
     flags = get_payload(elements[_Element.FLAGS])
@@ -171,6 +182,7 @@ def load_attempt(machine: Machine, attempt: Attempt, code: int) -> None:
     attempt.follows_work = flags & _FOLLOWS_WORK != 0
     attempt.is_unmonitored = flags & _IS_UNMONITORED != 0
     attempt.is_witness = flags & _IS_WITNESS != 0
+    attempt.has_own_value = flags & _HAS_OWN_VALUE != 0
     attempt.awaited_input = (flags >> _FLAG_COUNT) - 1
     attempt.locks = elements[_Element.LOCKS]
     attempt.writes = elements[_Element.WRITES]
@@ -186,15 +198,54 @@ def load_attempt(machine: Machine, attempt: Attempt, code: int) -> None:
 
 
 @compiled
+def holds_any_lock(store: TermStore, locks: int) -> bool:
+    return locks != NULL and (
+        get_element(store, locks, 1) != NULL or holds_any_lock(store, get_element(store, locks, 0))
+    )
+
+
+@compiled
+def _collect_generated_values(machine: Machine, value: int) -> int:
+    """Return the bits of the generated values in `value`, and number those that are new."""
+    store, known = machine.terms, machine.dictionary.generated_values
+    elements, bits = get_elements(store, value if has_generated(store, value) else NULL), 0
+    if len(elements) == 0 or get_term(store, value).kind != TermKind.GENERATED:
+        for index in range(len(elements)):
+            bits |= _collect_generated_values(machine, elements[index])
+        return bits
+    length = push_elements(store, value)
+    store.operands.words[store.operands.count - 1] = NULL  # The members of a result count as one.
+    value = pop_term(store, TermKind.GENERATED, length)
+    for index in range(known.count):
+        if known.words[index] == value:
+            return 1 << index
+    if known.count == _MAX_POOLED_VALUE_COUNT:
+        abort(Abort.IMPRECISE)
+    push_word(known, value)
+    return 1 << known.count - 1
+
+
+@compiled
+def _is_poolable(store: TermStore, elements: Vector) -> bool:
+    """Return whether no other attempt can observe this one: see `reductions.pools`."""
+    rare_members = get_elements(store, elements[_Element.RARE_MEMBERS])
+    return (
+        elements[_Element.WRITES] == NULL
+        and elements[_Element.ROW_LOCKS] == NULL
+        and not holds_any_lock(store, elements[_Element.LOCKS])
+        and get_payload(elements[_Element.FLAGS]) & _HAS_OWN_VALUE == 0
+        and (len(rare_members) == 0 or (rare_members[5] == NULL and rare_members[6] == NULL))
+    )
+
+
+@compiled
 def _can_pause(machine: Machine, elements: Vector) -> bool:
     """Return whether an attempt stands before a compensation, with no lock and no transaction."""
-    store, locks = machine.terms, elements[_Element.LOCKS]
-    while locks != NULL and get_element(store, locks, 1) == NULL:
-        locks = get_element(store, locks, 0)
+    store = machine.terms
     rare_members = elements[_Element.RARE_MEMBERS]
     return (
         machine.model.points[get_payload(elements[_Element.POINT])].is_pause_point
-        and locks == NULL
+        and not holds_any_lock(store, elements[_Element.LOCKS])
         and (rare_members == NULL or get_element(store, rare_members, 0) == NULL)  # The snapshot.
     )
 
@@ -225,11 +276,21 @@ def encode_attempt_term(machine: Machine, value: int) -> int:
         )
         item.is_witness = flags & _IS_WITNESS != 0
         item.can_pause = _can_pause(machine, elements)
+        item.is_poolable = machine.scenario.precision == Precision.POOLED and _is_poolable(
+            machine.terms, elements
+        )
+        item.is_monitored = machine.model.monitors_one_attempt and flags & _IS_UNMONITORED == 0
+        item.generated_values = _collect_generated_values(machine, value) if item.is_poolable else 0
     return term.role - 1
 
 
 @compiled
 def encode_attempt(machine: Machine, attempt: Attempt) -> int:
+    return encode_attempt_term(machine, pack_attempt(machine, attempt))
+
+
+@compiled
+def pack_attempt(machine: Machine, attempt: Attempt) -> int:
     store = machine.terms
     flags = attempt.is_stale * _IS_STALE | attempt.ran_statement * _RAN_STATEMENT
     flags |= attempt.is_disconnected * _IS_DISCONNECTED | attempt.follows_work * _FOLLOWS_WORK
@@ -248,4 +309,8 @@ def encode_attempt(machine: Machine, attempt: Attempt) -> int:
     for index in range(len(live_registers)):
         push_operand(store, attempt.registers[live_registers[index]])
     length = _Element.REGISTERS + len(live_registers)
-    return encode_attempt_term(machine, pop_term(store, TermKind.TUPLE, length))
+    operands = get_slice(store.operands.words, store.operands.count - length, length)
+    for index in range(length * attempt.has_own_value):
+        if has_generated(store, operands[index]):
+            operands[_Element.FLAGS] = make_number(flags | _HAS_OWN_VALUE)
+    return pop_term(store, TermKind.TUPLE, length)

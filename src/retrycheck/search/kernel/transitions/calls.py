@@ -4,7 +4,12 @@ A request is the name of its application's cell, which holds the key, and its va
 pair of a signature and a tuple. Its third element holds the increments of its counts.
 """
 
-from retrycheck.search.kernel.accessors import get_acting_input, get_operation, has_alternatives
+from retrycheck.search.kernel.accessors import (
+    get_acting_input,
+    get_operation,
+    has_alternatives,
+    is_relaxed,
+)
 from retrycheck.search.kernel.cells import CellKind, find_cell
 from retrycheck.search.kernel.enums import ActionKind, Application, LateCall, Status
 from retrycheck.search.kernel.machine import Machine, StepMark
@@ -209,7 +214,10 @@ def _store_application(
     write_cell(machine, cell_index, application)
     if is_retained:
         set_retainer(machine, machine.dictionary.cells[cell_index].name, machine.actor.input_index)
-    elif _is_stored_for_good(machine, point) and _has_call_flag(machine, point, CallFlag.IS_LATE):
+    elif _has_call_flag(machine, point, CallFlag.IS_LATE) and (
+        _is_stored_for_good(machine, point)
+        or (is_relaxed(machine) and machine.model.calls[point.target].storage_kind == Storage.FIRST)
+    ):
         _remove_late_repeats(machine, point, get_element(store, request, 0))
 
 
@@ -272,10 +280,13 @@ def _answer_call(machine: Machine, point: Point, request: int, cell_index: int) 
     outcome_index = _choose_outcome(machine, point)
     outcome = _get_outcome(machine, point, outcome_index)
     is_distinct = not machine.model.calls[point.target].has_shared_values
+    own_count = machine.transition.own_values.count
     result = choose_result(machine, point, outcome.literal, is_distinct)
     if is_running(machine):
         bind_members(machine, point, result)
         _apply_call(machine, point, request, cell_index, outcome_index, result)
+    if cell_index != NONE and machine.model.calls[point.target].storage_kind == Storage.FIRST:
+        machine.transition.own_values.count = own_count  # Each repeat yields the same result.
     return outcome.reply_point
 
 

@@ -1,10 +1,11 @@
 """Snapshots and commits."""
 
-from retrycheck.search.kernel.accessors import has_alternatives
+from retrycheck.search.kernel.accessors import has_alternatives, is_pooled
 from retrycheck.search.kernel.enums import ActionKind, EventKind, Status
 from retrycheck.search.kernel.machine import Machine, OverwriteFlag
 from retrycheck.search.kernel.points import Point
 from retrycheck.search.kernel.races.monitor import record_matched_write, record_race_commit
+from retrycheck.search.kernel.reductions.pools import count_growing_commit
 from retrycheck.search.kernel.tables import Monitor
 from retrycheck.search.kernel.terms import (
     FALSE,
@@ -32,6 +33,7 @@ from retrycheck.search.kernel.transitions.stored_rows import set_retainer, store
 from retrycheck.search.kernel.transitions.transition import (
     choose_alternative_action,
     emit_event,
+    have_faults_stopped,
     is_running,
     read_committed_row,
     record_row_conflict,
@@ -187,6 +189,10 @@ def commit_transaction(machine: Machine, is_serializable: bool) -> None:
     store, attempt = machine.terms, machine.actor
     if attempt.named_rows != NULL:
         _validate_reads(machine)
+        if not is_running(machine):
+            return
+    if is_pooled(machine) and not have_faults_stopped(machine):
+        count_growing_commit(machine)
         if not is_running(machine):
             return
     if attempt.row_locks != NULL:

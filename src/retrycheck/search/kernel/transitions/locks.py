@@ -142,13 +142,6 @@ def count_locks(store: TermStore, locks: int) -> int:
 
 
 @compiled
-def holds_any_lock(store: TermStore, locks: int) -> bool:
-    return locks != NULL and (
-        get_element(store, locks, 1) != NULL or holds_any_lock(store, get_element(store, locks, 0))
-    )
-
-
-@compiled
 def find_session_lock(machine: Machine, lock_count: int) -> int:
     """Return a `session` lock that the actor holds among its outer `lock_count`, or `NULL`."""
     store, locks = machine.terms, machine.actor.locks

@@ -39,7 +39,8 @@ they now wait less. Moving a left mover earlier also only frees a lock. No monit
 
 The result is an execution of whole blocks with the same violation. Every enabled block of every
 state is expanded, so there is no cycle condition, and the reduction composes with subsumption. A
-block ends early after seven choices, which is always allowed.
+block ends early after too many choices, which is always allowed. Once faults have stopped, one
+attempt runs at a time and nothing observes it, so in a relaxed search it is a single block.
 
 In a composed slice, an attempt also starts with its first block. That needs an operation without a
 poll, a count of its own, an order, a retry window or a shared member, in which a running input and
@@ -97,7 +98,7 @@ from retrycheck.search.kernel.terms import FALSE, NULL, Tag, make_number, make_v
 from retrycheck.search.kernel.transitions.attempts import (
     clear_transaction,
     create_attempt,
-    load_attempt,
+    holds_any_lock,
 )
 from retrycheck.search.kernel.transitions.callees import end_request, make_reply, stop_waiting
 from retrycheck.search.kernel.transitions.calls import send_call
@@ -114,7 +115,6 @@ from retrycheck.search.kernel.transitions.locks import (
     acquire_lock,
     count_locks,
     find_session_lock,
-    holds_any_lock,
     lose_connection,
     release_all_locks,
     release_lock,
@@ -127,6 +127,7 @@ from retrycheck.search.kernel.transitions.monitors import (
     select_monitor,
 )
 from retrycheck.search.kernel.transitions.prefix_reads import run_prefix_read
+from retrycheck.search.kernel.transitions.private_values import load_acting_attempt
 from retrycheck.search.kernel.transitions.replies import receive_reply
 from retrycheck.search.kernel.transitions.results import has_guessed_register
 from retrycheck.search.kernel.transitions.serialization import end_transaction
@@ -134,6 +135,7 @@ from retrycheck.search.kernel.transitions.statements import run_statement
 from retrycheck.search.kernel.transitions.transition import (
     choose_alternative,
     choose_alternative_action,
+    forget_start,
     has_spent_faults,
     have_faults_stopped,
     is_running,
@@ -153,6 +155,8 @@ from retrycheck.search.native.primitives import compiled
 
 # A block ends once its path has made this many choices, which bounds the paths of one actor.
 _MAX_BLOCK_CHOICES = 7
+# It may make this many if it takes the first alternative of the others, which is no fault.
+_MAX_PLAIN_CHOICES = 48
 
 
 @compiled
@@ -205,6 +209,8 @@ def _acknowledge_input(machine: Machine) -> None:
         if not is_repeat:
             restart_failure_counts(machine)
     settle_input(machine, 0)
+    if is_relaxed(machine) and have_faults_stopped(machine):
+        forget_start(machine, input_index)
 
 
 @compiled
@@ -533,6 +539,32 @@ def _is_unnoticed(machine: Machine) -> bool:
 
 
 @compiled
+def _can_choose(machine: Machine) -> bool:
+    transition = machine.transition
+    for index in range(_MAX_BLOCK_CHOICES, transition.choice_index):
+        if transition.choices.words[2 * index] != 0:
+            return False
+    return transition.choice_index < _MAX_PLAIN_CHOICES
+
+
+@compiled
+def _runs_alone(machine: Machine) -> bool:
+    """Return whether the actor has started in this block, and nothing else can act before its end.
+
+    A block ends when an input arises, since `Scenario.inputs` describes the state before it.
+    """
+    scenario = machine.scenario
+    return (
+        is_relaxed(machine)
+        and not machine.model.is_composed
+        and have_faults_stopped(machine)
+        and machine.transition.actions.words[0] <= ActionKind.REDELIVER
+        and peek_cell(machine, scenario.arisen_cell) == scenario.bound_arisen
+        and _can_choose(machine)
+    )
+
+
+@compiled
 def _run_block(machine: Machine) -> bool:
     """Run right movers, then one step of any kind, then left movers.
 
@@ -544,14 +576,14 @@ def _run_block(machine: Machine) -> bool:
     _run_step(machine)
     transition.is_visible |= is_visible
     while transition.is_atomic and _is_unnoticed(machine):
-        if transition.choice_index >= _MAX_BLOCK_CHOICES:
+        if not _can_choose(machine):
             return False
         _run_step(machine)
     while is_running(machine) and not transition.is_violation and not _is_observed_waiting(machine):
         if transition.is_excluded:
             return False
-        is_open = not transition.is_visible and transition.choice_index < _MAX_BLOCK_CHOICES
-        if not is_open and not _is_left_mover(machine):
+        is_open = not transition.is_visible and _can_choose(machine)
+        if not (is_open or _is_left_mover(machine) or _runs_alone(machine)):
             if not _is_eager(machine):
                 return False
             if _needs_crash(machine) and choose_alternative(machine, 2) == 1:
@@ -641,7 +673,7 @@ def continue_attempt(machine: Machine) -> None:
 
 @compiled
 def run_attempt(machine: Machine, attempt_code: int) -> None:
-    load_attempt(machine, machine.actor, attempt_code)
+    load_acting_attempt(machine, attempt_code)
     select_monitor(machine)
     machine.transition.awaits_effect = machine.actor.is_witness
     continue_attempt(machine)

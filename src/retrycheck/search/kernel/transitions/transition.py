@@ -11,6 +11,8 @@ from retrycheck.search.kernel.accessors import (
     get_table,
     has_alternatives,
     has_relaxed_deliveries,
+    is_pooled,
+    is_start_observed,
 )
 from retrycheck.search.kernel.cells import (
     TARGET_ELEMENT,
@@ -223,6 +225,18 @@ def settle_input(machine: Machine, added_flags: int) -> None:
 
 
 @compiled
+def forget_start(machine: Machine, input_index: int) -> None:
+    """Once faults have stopped, a relaxed root's first start matters only while it can wait."""
+    if input_index < machine.scenario.root_count and has_relaxed_deliveries(machine, input_index):
+        cell_index = machine.scenario.inputs[input_index].delivery_cell
+        flags = read_number(machine, cell_index)
+        if flags & Delivery.IS_SETTLED or not is_start_observed(
+            get_operation(machine, input_index)
+        ):
+            write_cell(machine, cell_index, make_number(flags & ~Delivery.IS_STARTED))
+
+
+@compiled
 def have_faults_stopped(machine: Machine) -> bool:
     """Faults stop only while no attempt runs, so this is constant during an attempt."""
     if not machine.model.has_recovery or machine.scenario.is_baseline:
@@ -372,6 +386,12 @@ def get_retry_limit(machine: Machine) -> int:
     return limit + counts_first_start(machine, machine.actor.input_index)
 
 
+@inlined
+def get_attempt_limit(machine: Machine) -> int:
+    """Return the most attempts of a root or of a poller's input until faults stop."""
+    return 1 + machine.model.retry_limit + machine.model.redelivery_limit
+
+
 @compiled
 def spend_budgets(machine: Machine, owner: Input) -> None:
     write_cell(machine, owner.retry_cell, make_number(machine.model.retry_limit))
@@ -397,7 +417,8 @@ def _collect_serials(store: TermStore, value: int, input_value: int, site_value:
     elements = get_elements(store, value)
     if get_term(store, value).kind == TermKind.GENERATED:
         is_match = elements[0] == input_value and elements[1] == site_value
-        return 1 << get_payload(elements[2]) if is_match else 0
+        serial = get_payload(elements[2])
+        return 1 << serial if is_match and serial <= _MAX_SERIAL else 0
     serials = 0
     for index in range(len(elements)):
         serials |= _collect_serials(store, elements[index], input_value, site_value)
@@ -422,9 +443,15 @@ def _find_unused_serial(machine: Machine, source: int) -> int:
         else:
             term = NULL  # A summary cell.
         serials |= _collect_serials(machine.terms, term, input_value, site_value)
+    for index in range(dictionary.generated_values.count):
+        if has_bit(dictionary.pooled_values, index):
+            value = dictionary.generated_values.words[index]
+            serials |= _collect_serials(machine.terms, value, input_value, site_value)
     serial = 0
     while has_bit(serials, serial):
         serial += 1
+    if is_pooled(machine) and serial > get_attempt_limit(machine):
+        abort(Abort.IMPRECISE)  # Without budgets, the serials could grow forever.
     if serial == _MAX_SERIAL:
         abort(Abort.STATE_TOO_WIDE)
     return serial
@@ -502,13 +529,21 @@ def read_claim(machine: Machine, row_name: int) -> int:
 
 
 @compiled
-def generate_value(machine: Machine, site: int) -> int:
-    input_index = machine.actor.input_index
-    question = ~make_number(site * MAX_INPUT_COUNT + input_index)
+def draw_serial(machine: Machine, site: int) -> int:
+    question = ~make_number(site * MAX_INPUT_COUNT + machine.actor.input_index)
     serial = derive_answer(machine, question)
     _record_read(machine, question, serial)
-    push_operand(machine.terms, make_value(Tag.INPUT, input_index))
+    return serial
+
+
+@compiled
+def generate_value(machine: Machine, site: int) -> int:
+    serial = draw_serial(machine, site)
+    push_operand(machine.terms, make_value(Tag.INPUT, machine.actor.input_index))
     push_operand(machine.terms, make_number(site))
     push_operand(machine.terms, make_number(serial))
     push_operand(machine.terms, NULL)
-    return pop_term(machine.terms, TermKind.GENERATED, 4)
+    value = pop_term(machine.terms, TermKind.GENERATED, 4)
+    if is_pooled(machine):
+        push_word(machine.transition.own_values, value)
+    return value
