@@ -38,7 +38,7 @@ from tests.support.models import REPOSITORY_ROOT, load_document, load_path
 from tests.support.random_flows import generate_flow_model
 from tests.support.random_slices import IS_LONG_MODE, list_seed_batches
 from tests.support.runs import InlineExecutor, render_model, run_model
-from tests.support.search_checks import assert_same_summary
+from tests.support.search_checks import assert_same_summary, remove_further_marks
 
 REGRESSION_DIRECTORY = REPOSITORY_ROOT / "tests" / "intent" / "flows" / "regressions"
 SELECT = ("sale/*", "psp/*")
@@ -47,7 +47,11 @@ LIST_BUDGET = SearchBudget(seconds=600, memory_bytes=4 << 20)
 PLAIN_LIMITS = SearchLimits(leaf_count=100, state_count=200_000)
 # With more, a search can take minutes.
 MAX_EDITED_OPERATION_COUNT = 3
-REDUCTION_SETS = (*((reduction,) for reduction in Reduction), tuple(Reduction))
+REDUCTION_SETS = (
+    *((reduction,) for reduction in Reduction),
+    tuple(set(Reduction) - {Reduction.POOLS}),
+    tuple(Reduction),
+)
 
 
 class RecordingExecutor(InlineExecutor):
@@ -154,9 +158,12 @@ def test_reductions_agree_with_the_plain_search(seeds, monkeypatch):
                     for reductions in ((), *REDUCTION_SETS)
                 )
                 expected = next(records)
-                for record in filter(is_finished, records if is_finished(expected) else ()):
-                    assert_same_summary(search, record, expected)
-                    compared_count += 1
+                for reductions in REDUCTION_SETS if is_finished(expected) else ():
+                    if is_finished(record := next(records)):
+                        if Reduction.POOLS in reductions:  # It has any number of faults.
+                            record = remove_further_marks(record, expected)
+                        assert_same_summary(search, record, expected)
+                        compared_count += 1
     assert compared_count
 
 

@@ -32,23 +32,15 @@ def decide_chain(operation_count, key, state_count, monkeypatch):
     return obligation
 
 
-@pytest.mark.parametrize("operation_count", [20, MAX_OPERATION_COUNT])
-def test_chain_beyond_the_slots_of_the_kernel_ends_at_a_limit(operation_count, monkeypatch):
-    obligation = decide_chain(operation_count, "order_id", 2_000, monkeypatch)
+def test_long_chain_is_proven_in_few_states(monkeypatch):
+    assert decide_chain(14, "order_id", 2_000, monkeypatch).verdict == "proven"
+
+
+def test_chain_beyond_the_inputs_of_the_kernel_ends_at_a_limit(monkeypatch):
+    obligation = decide_chain(MAX_OPERATION_COUNT, "order_id", 2_000, monkeypatch)
     assert (obligation.verdict, obligation.cause) == ("unknown", "limit")
 
 
-@pytest.mark.parametrize(
-    "operation_count",
-    [
-        2,
-        pytest.param(
-            7,
-            marks=pytest.mark.xfail(
-                strict=True, reason="one root with two faults is searched before two with none"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("operation_count", [2, 7, 12])
 def test_double_charge_without_a_fault_is_found_in_few_states(operation_count, monkeypatch):
     assert decide_chain(operation_count, "event_id", 5_000, monkeypatch).verdict == "disproven"

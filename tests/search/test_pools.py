@@ -98,7 +98,7 @@ def test_counter_grows_once_for_each_attempt(retries, expected_code, monkeypatch
     slice_ = build_hot_slice(
         steps, "result_replay: true", inputs=1, retries=retries, redeliveries=1
     )
-    code, precision = search_slice(slice_, monkeypatch)
+    code, precision = search_slice(slice_, monkeypatch, "must")
     assert (code, precision == Precision.POOLED) == (expected_code, expected_code is None)
 
 

@@ -11,7 +11,7 @@ from tests.support.kernel_searches import search_all
 from tests.support.tiny_models import build_slice, find_violation_code
 
 
-def search_slice(slice_, monkeypatch):
+def search_slice(slice_, monkeypatch, semantics="may"):
     """Return the violation code, after its replay, and the highest precision of a leaf."""
     precisions, load_leaf = [], LeafRunner.load_leaf
 
@@ -20,8 +20,8 @@ def search_slice(slice_, monkeypatch):
         precisions.append(runner.workspace.machine.scenario.precision)
 
     monkeypatch.setattr(LeafRunner, "load_leaf", record_precision)
-    trace = search_all(lower_search(ScenarioSearch(slice_, "may", True))).find_violation()
-    return trace and replay_trace(slice_, "may", trace).violation.code, max(precisions)
+    trace = search_all(lower_search(ScenarioSearch(slice_, semantics, True))).find_violation()
+    return trace and replay_trace(slice_, semantics, trace).violation.code, max(precisions)
 
 
 @pytest.mark.parametrize(

@@ -112,7 +112,7 @@ def compare_with_plain_search(
     )
 
 
-def _remove_further_marks(record, expected):
+def remove_further_marks(record, expected):
     """A relaxed search can also reach and repeat the steps that need slightly larger bounds."""
     marks = {
         name: tuple(
@@ -132,7 +132,7 @@ def _compare_sample(scenario_search, reduction_sets, sample, budget, reference):
         record = search_list(lower_samples(scenario_search, reductions, [sample]), 0)
         assert record is not None, f"{reductions} exceed the budget that the plain search meets"
         if Reduction.RELAXATION in reductions:
-            record = _remove_further_marks(record, expected)
+            record = remove_further_marks(record, expected)
         assert_same_summary(scenario_search, record, expected)
     if (trace := expected.summary.violation) is not None:
         violation = replay_trace(scenario_search.slice, scenario_search.semantics, trace).violation

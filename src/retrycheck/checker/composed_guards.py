@@ -58,6 +58,17 @@ def _iter_uncovered_executions(slice_: Slice) -> Iterator[str]:
         yield "its messages form a cycle, which might never reach a final state"
 
 
+def has_unreached_send(slice_: Slice, may: SearchResult) -> bool:
+    reached, marks = may.collect_reached_steps(), number_composed_marks(slice_)
+    channels = set(map(get_input_channel, list_operations(slice_)))
+    return any(
+        marks[operation.name, step.index, "performed"] not in reached
+        for operation in list_operations(slice_)
+        for step in iter_steps(operation.steps)
+        if is_send(step) and get_output_channel(step) in channels
+    )
+
+
 def _iter_unreached_steps(slice_: Slice, may: SearchResult) -> Iterator[str]:
     """A step that neither counts nor sends matters only if a higher count could reach it."""
     reached, marks = may.collect_reached_steps(), number_composed_marks(slice_)

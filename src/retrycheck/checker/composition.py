@@ -11,7 +11,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from retrycheck.checker.assumptions import list_assumptions
-from retrycheck.checker.composed_guards import find_proof_obstacle
+from retrycheck.checker.composed_guards import find_proof_obstacle, has_unreached_send
 from retrycheck.checker.counted_amounts import check_counted_amounts
 from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.distant_thresholds import check_distant_thresholds
@@ -67,7 +67,9 @@ def check_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     slice_ = edit_composition(slice_, abstraction=None)
     if abstraction is not None:
         result = check_composition(abstraction, search)
-        if result.verdict == "proven":
+        if result.verdict == "proven" or (
+            result.cause == "low_bounds" and _misses_send(abstraction, search)
+        ):
             return result
     try:
         result = _search_composition(slice_, search)
@@ -83,6 +85,16 @@ def check_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     if findings and result.findings:
         return add_findings(_FIRST_FINDING_ONLY, [*findings, *result.findings])
     return add_findings(result, findings)
+
+
+def _misses_send(abstraction: Slice, search: LayeredSearch) -> bool:
+    """Tell whether it has no violation, and a send that nothing reaches. So has the exact slice."""
+    assert abstraction.composition is not None
+    if abstraction.composition.obstacle or abstraction.composition.has_free_failures:
+        return False
+    slice_ = _remove_table_invariants(edit_composition(abstraction, abstraction=None))
+    may = search.run_search(slice_, "may")
+    return is_exhaustive(may) and has_unreached_send(*_reach_all_steps(slice_, may, search)[:2])
 
 
 def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:

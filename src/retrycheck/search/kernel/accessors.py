@@ -141,6 +141,12 @@ def is_pooled(machine: Machine) -> bool:
 
 
 @inlined
+def has_pooled_inputs(machine: Machine) -> bool:
+    """See `continuations.pooled_inputs`."""
+    return machine.model.is_composed and machine.scenario.precision == Precision.POOLED
+
+
+@inlined
 def is_fusible(machine: Machine, operation: Operation) -> bool:
     """A pooled search ignores the limits of members, and no retry window applies to it."""
     return operation.can_fuse or machine.scenario.precision == Precision.POOLED

@@ -70,7 +70,8 @@ class CellKind(IntEnum):
     OBSERVATION = 40  # The name of a history, and an entry: see `transitions.observations`.
     REUSES = 41  # Operation: see `continuations.reuse`.
     LATEST_INPUT = 42  # Operation and the name of a row: the same.
-    COMMIT_COUNT = 43  # Input and point: see `reductions.pools`.
+    GROWTH = 43  # Input and point, or a counter: see `reductions.pools`.
+    TOKENS = 44  # `NULL`: code 1 if the pool has each input's token. It is derived, and not stored.
 
 
 class Cell(Record):
@@ -120,6 +121,7 @@ class AttemptItem(Record):
     can_pause: bool
     is_poolable: bool
     is_monitored: bool
+    is_token: bool
     generated_values: int
 
 

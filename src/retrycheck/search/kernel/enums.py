@@ -110,6 +110,7 @@ class EventKind(IntEnum):
     DEPENDENCY = 6  # A serializable transaction committed: its writes and its named rows.
     CHANGE = 7  # A commit changed cells: the argument of `apply_commit_event`.
     COPY = 8  # A call stored a key of an external that receives copies: its name.
+    REPLY = 9  # A callee of a pooled search has ended: its input and its reply.
 
 
 class Precision(IntEnum):

@@ -9,6 +9,7 @@ and an execution that needs more is not explored. With an `int` in `identity`, o
 from msgspec.structs import replace
 
 from retrycheck.analysis.poll_deadlines import find_early_condition
+from retrycheck.semantics.continuations.ignored_messages import ignores_message
 from retrycheck.semantics.continuations.lineage import ArisenInput
 from retrycheck.semantics.continuations.relations import Consumer
 from retrycheck.semantics.execution.notes import PublishNote, ReturnNote
@@ -71,6 +72,8 @@ class Arrivals:
                 continue
             assert note.values is not None
             fields = tuple(zip(note.step.values, note.values, strict=True))
+            if ignores_message(transition, consumer.operation, dict(fields)):
+                continue
             arisen = enumerate(transition.state.arisen, self._context.lineage.root_count)
             name = consumer.operation.name
             copies = [i for i, a in arisen if (a.operation, a.fields) == (name, fields)]

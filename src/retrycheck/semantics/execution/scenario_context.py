@@ -9,6 +9,7 @@ from retrycheck.model.steps import Publish, Write, map_iterations
 from retrycheck.schema.traces import SampleValue, Scenario, ScenarioInput, Symbol
 from retrycheck.semantics.continuations.lineage import ArisenInput, Lineage
 from retrycheck.semantics.execution.flatten import build_programs
+from retrycheck.semantics.execution.program import Program
 from retrycheck.semantics.execution.state import Row, RowId, State, TotalEntry
 from retrycheck.semantics.execution.values import Data, Datum, Generated, NamedData, convert_sample
 from retrycheck.semantics.properties.checks import (
@@ -137,6 +138,9 @@ class ScenarioContext:
         if any(value is None or isinstance(value, Generated) for value in row_id.key):
             return None
         return self.keyed_rows.get(row_id, self._initial_rows.get(row_id.table))
+
+    def get_program(self, operation_name: str) -> Program:
+        return self._programs[operation_name]
 
     def get_committed_row(self, state: State, row_id: RowId) -> Row:
         if row_id.table in state.expired_tables and row_id not in dict(state.retained_rows):

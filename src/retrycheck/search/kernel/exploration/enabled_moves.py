@@ -4,6 +4,7 @@ from retrycheck.search.kernel.accessors import (
     counts_copies,
     get_operation,
     has_atomic_starts,
+    is_pooled,
     is_relaxed,
 )
 from retrycheck.search.kernel.cells import get_item
@@ -123,7 +124,7 @@ def _summarize_slots(machine: Machine, codes: Pointer, running_count: int) -> No
     has_limits = has_room & scenario.has_member_limits & (not scenario.is_baseline)
     checks_redeliveries = (
         has_room and running_count > machine.model.redelivery_limit and is_relaxed(machine)
-    )
+    ) and not machine.model.is_composed
     for index in range(scenario.input_count):
         flags = common_flags | (running_inputs >> index & 1) * Presence.IS_RUNNING
         if has_limits and _is_member_full(machine, index):
@@ -224,7 +225,8 @@ def collect_enabled_moves(expander: Expander, skips_equal_slots: bool) -> bool:
         previous_code = codes[slot]
     if machine.model.can_deadlock and not scenario.is_baseline:
         is_violation |= _has_deadlock(expander)
-    is_urgent = machine.model.has_final_misses and not is_violation and _keep_urgent_actor(expander)
+    can_be_urgent = machine.model.has_final_misses and not (is_violation or is_pooled(machine))
+    is_urgent = can_be_urgent and _keep_urgent_actor(expander)
     if has_input_moves:
         for index in range(0 if is_urgent else scenario.input_count):
             if has_bit(scenario.active_inputs, index):

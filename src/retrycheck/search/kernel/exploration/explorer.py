@@ -5,7 +5,7 @@ The log of the visited set is the queue: the entries from `next_index` on are th
 
 from enum import IntEnum
 
-from retrycheck.search.kernel.accessors import is_pooled
+from retrycheck.search.kernel.accessors import has_pooled_inputs, is_pooled
 from retrycheck.search.kernel.exploration.enabled_moves import Expander
 from retrycheck.search.kernel.exploration.inputs import activate_inputs
 from retrycheck.search.kernel.exploration.layout import (
@@ -100,8 +100,9 @@ def start_search(explorer: Explorer, inputs: int, is_baseline: bool) -> None:
     scenario = machine.scenario
     # The moves of an arisen input, and of an expiry in a composed search, read `active_inputs`.
     reads_active_inputs = machine.model.has_consumers or machine.model.is_composed
-    if reads_active_inputs and scenario.active_roots != inputs:
+    if (reads_active_inputs and scenario.active_roots != inputs) or has_pooled_inputs(machine):
         clear_memo(machine.memo)
+        scenario.known_entries.count = 0
     scenario.active_roots, scenario.is_baseline = inputs, is_baseline
     scenario.is_component = scenario.is_shared or inputs != (1 << scenario.root_count) - 1
     activate_inputs(scenario)

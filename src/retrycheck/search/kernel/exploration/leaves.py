@@ -5,12 +5,13 @@ its components; and, unless those were independent and show no violation, the sa
 inputs together.
 
 For idempotency, a pooled search first takes only the totals of the baseline's serial executions.
-Fewer totals can only add violations, so the rest are needed only after one.
+Fewer totals can only add violations, so the rest are needed only after one. If the pooled search of
+a composed slice has failed, a violation is likely, so the exact one starts with fewer faults.
 """
 
 from enum import IntEnum
 
-from retrycheck.search.kernel.accessors import uses_reduction
+from retrycheck.search.kernel.accessors import has_pooled_inputs, uses_reduction
 from retrycheck.search.kernel.enums import Precision
 from retrycheck.search.kernel.exploration.coverage import compute_coverage
 from retrycheck.search.kernel.exploration.explorer import (
@@ -21,6 +22,7 @@ from retrycheck.search.kernel.exploration.explorer import (
 )
 from retrycheck.search.kernel.exploration.inputs import bind_inputs
 from retrycheck.search.kernel.exploration.scenarios import start_scenario
+from retrycheck.search.kernel.exploration.witnessed_counts import witness_counts
 from retrycheck.search.kernel.reductions.independence import (
     find_component,
     group_inputs,
@@ -160,6 +162,9 @@ def run_leaf(run: LeafRun) -> int:
     scenario = machine.scenario
     if not run.is_started:
         scenario.delays_calls = False
+        is_deepened = uses_reduction(machine, Reduction.POOLS) and run.extent == Extent.VERDICT
+        is_deepened &= machine.model.is_composed and scenario.precision == Precision.EXACT
+        scenario.withheld_fault_count = scenario.fault_limit * is_deepened
         if not _start_leaf(run, False):
             return Progress.COMPLETE
     while run.extent != Extent.BASELINE or scenario.is_baseline:
@@ -168,11 +173,17 @@ def run_leaf(run: LeafRun) -> int:
             return progress
         if not _start_next_search(run, progress == Progress.VIOLATED):
             is_violated = progress == Progress.VIOLATED
+            if scenario.withheld_fault_count > 0 and not is_violated:
+                scenario.withheld_fault_count -= 1
+                _start_leaf(run, False)
+                continue
             is_superset = scenario.precision <= Precision.RELAXED
             if is_superset if is_violated else scenario.precision == Precision.FUSED:
                 abort(Abort.IMPRECISE)
             if not is_violated and is_shared_component(machine) and not scenario.is_shared:
                 abort(Abort.SHARED_LISTS)
+            if has_pooled_inputs(machine):
+                witness_counts(run.explorer, run.step_marks)
             for step in range(len(run.step_marks)):
                 run.step_marks[step] |= scenario.step_marks[step]
             return progress

@@ -183,7 +183,7 @@ def _compute_moves(machine: Machine, actor: int) -> int:
         machine.memo.path_count += 1
         transition.status = Status.RUNNING
         transition.has_attempt = transition.is_violation = False
-        transition.is_excluded = transition.has_counted = False
+        transition.is_excluded = transition.has_counted = transition.leaves_token = False
         transition.is_atomic = transition.awaits_effect = False
         transition.writes.count = transition.events.count = transition.actions.count = 0
         transition.own_values.count = 0

@@ -4,12 +4,15 @@ The visited set holds the cores. It is swept in the order of its log, again and 
 expanded whenever its pool has grown since its last expansion.
 """
 
+from retrycheck.search.kernel.cells import get_item
+from retrycheck.search.kernel.continuations.pooled_inputs import needs_token
 from retrycheck.search.kernel.exploration.enabled_moves import (
     Expander,
     collect_enabled_moves,
     compute_slots,
     sort_slots,
 )
+from retrycheck.search.kernel.exploration.inputs import list_inputs
 from retrycheck.search.kernel.exploration.layout import set_field, unpack_state, widen_layout
 from retrycheck.search.kernel.exploration.memo import (
     OBSERVER,
@@ -29,7 +32,7 @@ from retrycheck.search.kernel.machine import Machine, Move
 from retrycheck.search.kernel.stacks import Stack, push_word
 from retrycheck.search.kernel.tables import NONE
 from retrycheck.search.kernel.transitions.events import apply_event
-from retrycheck.search.kernel.words import fill_words
+from retrycheck.search.kernel.words import fill_words, has_bit
 from retrycheck.search.native.primitives import (
     Abort,
     abort,
@@ -179,10 +182,33 @@ def _is_pooling(machine: Machine) -> bool:
 
 
 @compiled
+def _has_all_tokens(machine: Machine, pools: Pools) -> bool:
+    """Once faults have stopped, each member is a token."""
+    scenario, dictionary, returned_inputs = machine.scenario, machine.dictionary, 0
+    for index in range(pools.member_codes.count):
+        returned_inputs |= 1 << dictionary.attempts[pools.member_codes.words[index]].input_index
+    arisen = get_item(
+        dictionary, scenario.arisen_cell, dictionary.codes[scenario.arisen_cell]
+    ).value
+    if arisen != scenario.bound_arisen:
+        list_inputs(machine, arisen)
+    for index in range(scenario.input_count):
+        is_open = has_bit(scenario.active_inputs & ~returned_inputs, index)
+        if is_open and needs_token(machine, index):
+            return False
+    return True
+
+
+@compiled
 def _collect_edges(expander: Expander, pools: Pools) -> bool:
     """Close the pool of the current core, and list its edges. Return whether one is a violation."""
     machine, dictionary = expander.machine, expander.machine.dictionary
-    if collect_enabled_moves(expander, True):
+    if machine.model.is_composed and not _is_pooling(machine):
+        dictionary.codes[machine.scenario.tokens_cell] = _has_all_tokens(machine, pools)
+    is_violation = collect_enabled_moves(expander, True)
+    if machine.model.is_composed:
+        dictionary.codes[machine.scenario.tokens_cell] = 0
+    if is_violation:
         return True
     codes, nodes = get_pointer(dictionary.codes, 0), get_pointer(machine.memo.nodes.words, 0)
     free_slot, has_monitored_slot = NONE, False
@@ -204,7 +230,10 @@ def _collect_edges(expander: Expander, pools: Pools) -> bool:
                 _add_move(machine, pools, move_index, free_slot)
     index = 0
     while free_slot != NONE and index < pools.member_codes.count:
-        code = codes[free_slot] = pools.member_codes.words[index]
+        code, index = pools.member_codes.words[index], index + 1
+        if dictionary.attempts[code].is_token:
+            continue
+        codes[free_slot] = code
         leaf = find_leaf(machine, OBSERVER + code, codes, nodes)
         codes[free_slot] = 0
         if has_violation(leaf):
@@ -212,7 +241,6 @@ def _collect_edges(expander: Expander, pools: Pools) -> bool:
         first_move, stop_move = get_move_range(leaf)
         for move_index in range(first_move, stop_move):
             _add_move(machine, pools, move_index, free_slot)
-        index += 1
     pools.work_count += index
     return False
 
@@ -273,7 +301,8 @@ def _find_target(
     slots, is_pooling = get_pointer(dictionary.next_codes, 0), _is_pooling(machine)
     for slot in range(dictionary.slot_count):
         code = expander.next_slots[slot]
-        is_pooled = is_pooling and code != 0 and dictionary.attempts[code].is_poolable
+        item = dictionary.attempts[code]
+        is_pooled = code != 0 and item.is_poolable and (is_pooling or item.is_token)
         slots[slot], expander.next_slots[slot] = (0, code) if is_pooled else (code, 0)
     sort_slots(slots, dictionary.slot_count)
     for slot in range(dictionary.slot_count):
@@ -309,6 +338,9 @@ def _follow_edges(expander: Expander, table: StateTable, pools: Pools, log_index
         is_repeat = earlier >= 0 and _carries_same_members(
             machine, machine.memo.moves[edges.words[_EDGE_LENGTH * earlier]], move
         )
+        for index in range(pools.member_codes.count if slot == _NO_ATTEMPTS else 0):
+            code = pools.member_codes.words[index]
+            has_grown |= machine.dictionary.attempts[code].is_token and _set_bit(bits, code)
         if slot != _NO_ATTEMPTS and pools.member_codes.count != 0 and not is_repeat:
             pool[_LAST_EDGE] = first_edge + edge
             has_grown |= _carry_members(machine, pools, move, bits)

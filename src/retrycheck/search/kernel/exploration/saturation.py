@@ -33,13 +33,13 @@ class Walker(Record):
 
 
 @compiled
-def _draw_number(walker: Walker, count: int) -> int:
+def draw_number(walker: Walker, count: int) -> int:
     walker.random_state += 1
     return (finish_hash(finish_hash(walker.random_state)) >> 1 & (1 << 62) - 1) % count
 
 
 @compiled
-def _save_seed(machine: Machine, walker: Walker) -> None:
+def save_seed(machine: Machine, walker: Walker) -> None:
     dictionary = machine.dictionary
     has_room = walker.seed_codes.count + dictionary.cell_count < len(walker.seed_codes.words)
     if has_room and walker.seed_starts.count < len(walker.seed_starts.words):
@@ -50,12 +50,12 @@ def _save_seed(machine: Machine, walker: Walker) -> None:
 
 
 @compiled
-def _load_seed(machine: Machine, walker: Walker) -> None:
+def load_seed(machine: Machine, walker: Walker) -> None:
     """Load the initial state for every fourth walk, and otherwise a seed, preferably a late one."""
     dictionary, seed_count = machine.dictionary, walker.seed_starts.count
     fill_words(dictionary.codes, dictionary.cell_count, 0)
-    if _draw_number(walker, 4) != 0:
-        seed = seed_count - 1 - _draw_number(walker, 1 + _draw_number(walker, seed_count))
+    if draw_number(walker, 4) != 0:
+        seed = seed_count - 1 - draw_number(walker, 1 + draw_number(walker, seed_count))
         start = walker.seed_starts.words[seed]
         for cell_index in range(walker.seed_codes.words[start]):
             dictionary.codes[cell_index] = walker.seed_codes.words[start + 1 + cell_index]
@@ -66,31 +66,31 @@ def _run_walk(expander: Expander, walker: Walker) -> int:
     """Walk from a seed to a final or violating state, and return the number of steps."""
     machine, step_count = expander.machine, 1
     dictionary = machine.dictionary
-    _load_seed(machine, walker)
+    load_seed(machine, walker)
     fault_bias, start_bias = (
-        _draw_number(walker, _BIAS_RANGE + 1),
-        _draw_number(walker, _BIAS_RANGE),
+        draw_number(walker, _BIAS_RANGE + 1),
+        draw_number(walker, _BIAS_RANGE),
     )
     while step_count < _MAX_WALK_LENGTH:
         revision = dictionary.revision
         collect_enabled_moves(expander, False)
         if expander.actor_count == 0:
             return step_count
-        enabled = expander.enabled_moves[_draw_number(walker, expander.actor_count)]
-        if _draw_number(walker, _BIAS_RANGE) < start_bias:
+        enabled = expander.enabled_moves[draw_number(walker, expander.actor_count)]
+        if draw_number(walker, _BIAS_RANGE) < start_bias:
             # Attempts come before inputs, so this lets attempts get further before others start.
             enabled = expander.enabled_moves[
-                _draw_number(walker, 1 + _draw_number(walker, expander.actor_count))
+                draw_number(walker, 1 + draw_number(walker, expander.actor_count))
             ]
         move_index = enabled.first_move
-        if _draw_number(walker, _BIAS_RANGE) >= fault_bias and _draw_number(walker, 2) == 0:
-            move_index += _draw_number(walker, enabled.stop_move - enabled.first_move)
+        if draw_number(walker, _BIAS_RANGE) >= fault_bias and draw_number(walker, 2) == 0:
+            move_index += draw_number(walker, enabled.stop_move - enabled.first_move)
         move = machine.memo.moves[move_index]
         if move.is_violation:
             return step_count
         apply_move(machine, move, enabled.slot)
         if dictionary.revision != revision:
-            _save_seed(machine, walker)
+            save_seed(machine, walker)
         next_codes = get_pointer(dictionary.next_codes, 0)
         copy_words(next_codes, get_pointer(dictionary.codes, 0), dictionary.cell_count)
         step_count += 1
@@ -104,7 +104,7 @@ def saturate_dictionaries(expander: Expander, walker: Walker, quiet_step_count: 
     dictionary = machine.dictionary
     walker.random_state = dictionary.revision << 32
     walker.seed_starts.count = walker.seed_codes.count = 0
-    _save_seed(machine, walker)
+    save_seed(machine, walker)
     step_count = last_discovery = 0
     while step_count < min(last_discovery + quiet_step_count, _MAX_STEP_FACTOR * quiet_step_count):
         revision = dictionary.revision

@@ -24,7 +24,8 @@ is can pool no new value. So the actor has the same move at that core, with the 
 
 Without budgets, a counter could grow forever. But an attempt passes each point once. So the commits
 that change a number are counted for each input and point, and end at the number of its attempts.
-Each repeat of a message adds attempts to its continuation, so there the search gives up instead.
+The attempts of a continuation and of a composed slice have no such limit, so there the search gives
+up instead. `continuations.pooled_inputs` has the further changes for a composed slice.
 """
 
 from retrycheck.search.kernel.accessors import get_table, is_poller
@@ -53,6 +54,8 @@ from retrycheck.search.kernel.transitions.transition import (
 )
 from retrycheck.search.native.primitives import Abort, abort, compiled
 
+_MAX_COMPOSED_COMMIT_COUNT = 8
+
 
 @compiled
 def _can_grow(machine: Machine, row_name: int, row: int) -> bool:
@@ -69,6 +72,21 @@ def _can_grow(machine: Machine, row_name: int, row: int) -> bool:
 
 
 @compiled
+def _spend_growth(machine: Machine, subject: int, limit: int) -> bool:
+    cell_index = find_cell_of(machine.dictionary, CellKind.GROWTH, subject)
+    count = read_number(machine, cell_index)
+    write_cell(machine, cell_index, make_number(count + 1))
+    return count < limit
+
+
+@compiled
+def count_growth(machine: Machine, subject: int, limit: int) -> None:
+    """Give up once `subject` has grown more than `limit` times."""
+    if not _spend_growth(machine, subject, limit):
+        abort(Abort.IMPRECISE)
+
+
+@compiled
 def count_growing_commit(machine: Machine) -> None:
     """Disable the actor's commit if more attempts than its input has would have made it."""
     store, attempt, can_grow = machine.terms, machine.actor, False
@@ -81,12 +99,10 @@ def count_growing_commit(machine: Machine) -> None:
     subject = make_pair(
         store, make_value(Tag.INPUT, attempt.input_index), make_number(attempt.point)
     )
-    cell_index = find_cell_of(machine.dictionary, CellKind.COMMIT_COUNT, subject)
-    commit_count = read_number(machine, cell_index)
     is_root = attempt.input_index < machine.scenario.root_count
-    if commit_count < get_attempt_limit(machine):
-        write_cell(machine, cell_index, make_number(commit_count + 1))
-    elif is_root or is_poller(machine, attempt.input_index):
+    if machine.model.is_composed:
+        count_growth(machine, subject, _MAX_COMPOSED_COMMIT_COUNT)
+    elif not (is_root or is_poller(machine, attempt.input_index)):
+        count_growth(machine, subject, get_attempt_limit(machine))
+    elif not _spend_growth(machine, subject, get_attempt_limit(machine)):
         set_status(machine, Status.DISABLED)
-    else:
-        abort(Abort.IMPRECISE)

@@ -52,8 +52,9 @@ _HAS_STALE_SKIP = 16
 _IS_UNMONITORED = 32
 _IS_WITNESS = 64
 _HAS_OWN_VALUE = 128
+_IS_TOKEN = 256
 # The higher bits of the flags hold `awaited_input` plus 1.
-_FLAG_COUNT = 8
+_FLAG_COUNT = 9
 _MAX_POOLED_VALUE_COUNT = 62
 
 
@@ -94,6 +95,7 @@ def _pack_rare_members(store: TermStore, attempt: Attempt) -> int:
         attempt.inserted_rows,
         attempt.missing_keys,
         attempt.selection,
+        attempt.replies,
     )
     for member in members:
         push_operand(store, member)
@@ -109,7 +111,7 @@ def _unpack_rare_members(attempt: Attempt, members: Vector) -> None:
     attempt.accesses, attempt.pending_accesses = members[8], members[9]
     attempt.written_rows, attempt.interruptions = members[10], members[11]
     attempt.inserted_rows, attempt.missing_keys = members[12], members[13]
-    attempt.selection = members[14]
+    attempt.selection, attempt.replies = members[14], members[15]
 
 
 @compiled
@@ -144,7 +146,8 @@ def _unpack_race_state(attempt: Attempt, members: Vector) -> None:
 def create_attempt(machine: Machine, attempt: Attempt, input_index: int) -> None:
     operation = get_operation(machine, input_index)
     attempt.input_index, attempt.point = input_index, operation.entry_point
-    attempt.awaited_input, attempt.has_own_value = NONE, False
+    attempt.awaited_input, attempt.replies = NONE, NULL
+    attempt.has_own_value = attempt.is_token = False
     attempt.is_stale = attempt.ran_statement = attempt.is_unmonitored = attempt.is_witness = False
     attempt.is_disconnected = attempt.follows_work = attempt.has_stale_skip = False
     attempt.visits = attempt.assigned_cells = attempt.overwritten_cells = NULL
@@ -183,6 +186,7 @@ def unpack_attempt(machine: Machine, attempt: Attempt, term: int) -> None:
     attempt.is_unmonitored = flags & _IS_UNMONITORED != 0
     attempt.is_witness = flags & _IS_WITNESS != 0
     attempt.has_own_value = flags & _HAS_OWN_VALUE != 0
+    attempt.is_token = flags & _IS_TOKEN != 0
     attempt.awaited_input = (flags >> _FLAG_COUNT) - 1
     attempt.locks = elements[_Element.LOCKS]
     attempt.writes = elements[_Element.WRITES]
@@ -271,10 +275,11 @@ def encode_attempt_term(machine: Machine, value: int) -> int:
             or elements[_Element.RACE_STATE] != NULL
             or item.locks != NULL
             or machine.model.has_versions
+            or flags >> _FLAG_COUNT != 0
             or (machine.model.has_appends and item.writes != NULL)
             or machine.model.points[get_payload(elements[_Element.POINT])].can_miss
         )
-        item.is_witness = flags & _IS_WITNESS != 0
+        item.is_witness, item.is_token = flags & _IS_WITNESS != 0, flags & _IS_TOKEN != 0
         item.can_pause = _can_pause(machine, elements)
         item.is_poolable = machine.scenario.precision == Precision.POOLED and _is_poolable(
             machine.terms, elements
@@ -295,6 +300,7 @@ def pack_attempt(machine: Machine, attempt: Attempt) -> int:
     flags = attempt.is_stale * _IS_STALE | attempt.ran_statement * _RAN_STATEMENT
     flags |= attempt.is_disconnected * _IS_DISCONNECTED | attempt.follows_work * _FOLLOWS_WORK
     flags |= attempt.has_stale_skip * _HAS_STALE_SKIP | attempt.is_unmonitored * _IS_UNMONITORED
+    flags |= attempt.is_token * _IS_TOKEN
     flags |= attempt.is_witness * _IS_WITNESS | attempt.awaited_input + 1 << _FLAG_COUNT
     push_operand(store, make_value(Tag.INPUT, attempt.input_index))
     push_operand(store, make_number(attempt.point))

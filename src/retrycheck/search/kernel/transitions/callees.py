@@ -4,10 +4,10 @@ The `CellKind.REPLY` of a callee's input is `NULL` unless its caller waits. It i
 the attempt ends, `FALSE` if that has failed, or else the pair of a status and a result.
 """
 
-from retrycheck.search.kernel.accessors import get_acting_input, get_operation
+from retrycheck.search.kernel.accessors import get_acting_input, get_operation, has_pooled_inputs
 from retrycheck.search.kernel.cells import CellKind
 from retrycheck.search.kernel.continuations.arrivals import add_input, get_arisen_operation
-from retrycheck.search.kernel.enums import ActionKind, Arisen, Delivery, Status
+from retrycheck.search.kernel.enums import ActionKind, Arisen, Delivery, EventKind, Status
 from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.points import Point
 from retrycheck.search.kernel.tables import NONE, get_list
@@ -26,6 +26,8 @@ from retrycheck.search.kernel.terms import (
 )
 from retrycheck.search.kernel.transitions.results import bind_members
 from retrycheck.search.kernel.transitions.transition import (
+    choose_alternative,
+    emit_event,
     find_input_cell,
     have_faults_stopped,
     read_cell,
@@ -58,6 +60,8 @@ def _find_input(machine: Machine, callee: int, fields: int) -> int:
             machine, get_element(store, arisen[position], Arisen.FIELDS), fields
         ):
             last_index = scenario.root_count + position
+            if has_pooled_inputs(machine):
+                return last_index
             flags = read_number(machine, scenario.inputs[last_index].delivery_cell)
             has_ended = flags & (Delivery.IS_SETTLED | Delivery.IS_DROPPED) != 0
             if has_ended and read_reply(machine, last_index) == NULL:
@@ -76,7 +80,8 @@ def send_request(machine: Machine, callee: int, values: int) -> None:
     fields = pop_term(store, TermKind.TUPLE, len(sources))
     index = _find_input(machine, callee, fields)
     write_cell(machine, scenario.inputs[index].delivery_cell, NULL)
-    _write_reply(machine, index, TRUE)
+    if not has_pooled_inputs(machine) or have_faults_stopped(machine):
+        _write_reply(machine, index, TRUE)
     machine.actor.awaited_input = index
 
 
@@ -86,6 +91,11 @@ def end_request(machine: Machine, reply: int) -> None:
 
     A durable callee that fails `IS_DROPPED`, and is resumed once faults have stopped.
     """
+    if has_pooled_inputs(machine):
+        if reply != FALSE or have_faults_stopped(machine):
+            subject = make_pair(machine.terms, make_number(machine.actor.input_index), reply)
+            emit_event(machine, EventKind.REPLY, subject)
+        return
     is_durable = get_operation(machine, machine.actor.input_index).is_durable
     flags = Delivery.IS_STARTED | Delivery.IS_SETTLED
     if is_durable and reply == FALSE and not have_faults_stopped(machine):
@@ -111,13 +121,28 @@ def make_reply(machine: Machine, point: Point, values: int) -> int:
 def stop_waiting(machine: Machine) -> None:
     if machine.actor.awaited_input != NONE:
         _write_reply(machine, machine.actor.awaited_input, NULL)
-        machine.actor.awaited_input = NONE
+        machine.actor.awaited_input, machine.actor.replies = NONE, NULL
+
+
+@compiled
+def take_request(machine: Machine) -> None:
+    """A callee of a pooled search starts, so no second attempt may start for this send."""
+    _write_reply(machine, machine.actor.input_index, NULL)
+
+
+@compiled
+def _choose_reply(machine: Machine) -> int:
+    """Return `TRUE` if the actor has to wait."""
+    if not has_pooled_inputs(machine):
+        return read_reply(machine, machine.actor.awaited_input)
+    replies = get_elements(machine.terms, machine.actor.replies)
+    return TRUE if len(replies) == 0 else replies[choose_alternative(machine, len(replies))]
 
 
 @compiled
 def receive_callee_reply(machine: Machine, point: Point) -> int:
     """A caller treats the failure or the crash of its callee like a timeout."""
-    model, reply = machine.model, read_reply(machine, machine.actor.awaited_input)
+    model, reply = machine.model, _choose_reply(machine)
     stop_waiting(machine)
     if reply == FALSE and point.other_point != NONE:
         return point.other_point

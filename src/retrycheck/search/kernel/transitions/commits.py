@@ -191,7 +191,7 @@ def commit_transaction(machine: Machine, is_serializable: bool) -> None:
         _validate_reads(machine)
         if not is_running(machine):
             return
-    if is_pooled(machine) and not have_faults_stopped(machine):
+    if is_pooled(machine) and (machine.model.is_composed or not have_faults_stopped(machine)):
         count_growing_commit(machine)
         if not is_running(machine):
             return

@@ -6,9 +6,10 @@
 
 from enum import IntEnum
 
-from retrycheck.search.kernel.accessors import get_acting_input, get_operation
+from retrycheck.search.kernel.accessors import get_acting_input, get_operation, is_pooled
 from retrycheck.search.kernel.cells import CellKind, find_cell
 from retrycheck.search.kernel.machine import Machine
+from retrycheck.search.kernel.reductions.pools import count_growth
 from retrycheck.search.kernel.tables import NONE, get_list
 from retrycheck.search.kernel.terms import (
     NULL,
@@ -20,6 +21,7 @@ from retrycheck.search.kernel.terms import (
     get_elements,
     get_payload,
     make_number,
+    make_pair,
     make_triple,
     make_value,
     pop_term,
@@ -42,6 +44,9 @@ from retrycheck.search.kernel.transitions.transition import (
 )
 from retrycheck.search.kernel.values import add_values, is_at_most, is_integer, resolve_name
 from retrycheck.search.native.primitives import Abort, abort, compiled
+
+# A pooled search gives up once a counter has counted this often for each root.
+_MAX_POOLED_COUNT = 12
 
 
 class CountItem(IntEnum):
@@ -98,6 +103,9 @@ def apply_increments(machine: Machine, increments: int) -> None:
                 or holds_for_row(machine, before[item + 1], row_name, row)
             ):
                 machine.transition.is_violation = True
+        if is_pooled(machine):
+            limit = _MAX_POOLED_COUNT * machine.scenario.root_count
+            count_growth(machine, make_pair(store, row_name, increment[1]), limit)
         total = add_values(machine, get_elements(store, row)[column], amount, 1)
         cell_index = find_cell(machine.dictionary, row_name)
         write_cell(machine, cell_index, replace_element(store, row, column, total))

@@ -139,6 +139,9 @@ def _notify_attempt(machine: Machine, attempt: Attempt, kind: EventKind, subject
             apply_commit_event(machine, attempt, get_elements(store, subject))
         case EventKind.COPY:
             mark_replaced_keys(machine, attempt, subject)
+        case EventKind.REPLY:
+            if attempt.awaited_input == get_payload(get_element(store, subject, 0)):
+                attempt.replies = add_member(store, attempt.replies, get_element(store, subject, 1))
         case _:
             assert_never(kind)
 

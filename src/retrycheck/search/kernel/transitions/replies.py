@@ -1,6 +1,6 @@
 """The reply to a call, and the faults that take its place."""
 
-from retrycheck.search.kernel.accessors import get_acting_input, has_alternatives
+from retrycheck.search.kernel.accessors import get_acting_input, has_alternatives, is_pooled
 from retrycheck.search.kernel.enums import ActionKind, Status
 from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.points import Point, ReplyKind
@@ -43,7 +43,7 @@ def _resend_call(machine: Machine, point: Point, call: Call) -> int:
     spent_count = read_number(machine, cell_index)
     if spent_count == get_retry_limit(machine):
         set_status(machine, Status.DISABLED)
-    if not machine.model.is_composed:
+    if not (machine.model.is_composed or is_pooled(machine)):
         write_cell(machine, cell_index, make_number(spent_count + 1))
     if point.reply_kind != ReplyKind.LOST:
         record_uncertain_timeout(machine)

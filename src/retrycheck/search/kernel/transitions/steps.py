@@ -68,6 +68,7 @@ from retrycheck.search.kernel.accessors import (
     get_operation,
     has_alternatives,
     has_atomic_starts,
+    has_pooled_inputs,
     has_relaxed_deliveries,
     is_called,
     is_exact,
@@ -84,6 +85,7 @@ from retrycheck.search.kernel.continuations.lineage import (
     mark_acting_input,
     record_returned_input,
 )
+from retrycheck.search.kernel.continuations.pooled_inputs import needs_token
 from retrycheck.search.kernel.enums import ACTION_WORD_COUNT, ActionKind, Delivery, Presence, Status
 from retrycheck.search.kernel.machine import Machine, StepMark
 from retrycheck.search.kernel.points import Point, PointKind, ReplyKind
@@ -222,6 +224,8 @@ def _return_result(machine: Machine, point: Point) -> None:
     is_open = has_relaxed_deliveries(machine, input_index)
     if is_poller(machine, input_index):
         _count_failure(machine)  # Only its row settles the input of a poller.
+    elif has_pooled_inputs(machine):
+        machine.transition.leaves_token = needs_token(machine, input_index)
     elif machine.model.has_recovery or not is_open:
         _acknowledge_input(machine)
     if is_called(machine, input_index):
@@ -490,6 +494,8 @@ def _is_eager(machine: Machine) -> bool:
     """Return whether a fused attempt loses nothing by taking its next step or crashing now."""
     model, attempt = machine.model, machine.actor
     point = model.points[attempt.point]
+    if has_pooled_inputs(machine):
+        return False  # A member costs less than the crash that could take the place of its step.
     if _can_stand_still(machine):
         return point.kind in (PointKind.REPLY, PointKind.FINISH, PointKind.ABORT)
     if not (is_fused(machine) or model.is_composed) or (
@@ -654,14 +660,21 @@ def continue_attempt(machine: Machine) -> None:
     if is_called(machine, attempt.input_index):
         if is_crash or transition.status == Status.FAILED:
             end_request(machine, FALSE)
+            if has_pooled_inputs(machine) and have_faults_stopped(machine):
+                transition.leaves_token = needs_token(machine, attempt.input_index)
     elif transition.status == Status.FAILED:
         _count_failure(machine)
+        if has_pooled_inputs(machine) and not is_poller(machine, attempt.input_index):
+            transition.is_violation |= have_faults_stopped(machine)  # It may be stuck.
     if can_stand_still and not is_running(machine) and transition.writes.count == 0:
         transition.status = Status.DISABLED
     elif machine.model.has_consumers and machine.scenario.is_baseline:
         _restrict_baseline(machine)
     if not is_running(machine):
         release_all_locks(machine, is_crash)
+    if transition.leaves_token:
+        create_attempt(machine, attempt, attempt.input_index)
+        attempt.is_token = transition.has_attempt = True
     is_monitored_attempt = machine.model.monitors_one_attempt and not (
         is_exact(machine) or attempt.is_unmonitored
     )

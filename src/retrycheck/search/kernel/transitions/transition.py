@@ -244,14 +244,17 @@ def have_faults_stopped(machine: Machine) -> bool:
     return peek_cell(machine, machine.scenario.phase_cell) == TRUE
 
 
+@inlined
+def _get_fault_limit(machine: Machine) -> int:
+    return machine.scenario.fault_limit - machine.scenario.withheld_fault_count
+
+
 @compiled
 def has_spent_faults(machine: Machine) -> bool:
     """Return whether a composed search would exclude a further fault."""
-    scenario = machine.scenario
-    return (
-        machine.model.is_composed
-        and get_payload(peek_cell(machine, scenario.fault_cell)) >= scenario.fault_limit
-    )
+    return machine.model.is_composed and get_payload(
+        peek_cell(machine, machine.scenario.fault_cell)
+    ) >= _get_fault_limit(machine)
 
 
 @compiled
@@ -310,10 +313,10 @@ def _is_charged(machine: Machine, kind: int) -> bool:
 
 @compiled
 def record_indexed_action(machine: Machine, kind: int, choice: int, index: int) -> None:
-    if machine.model.is_composed and _is_charged(machine, kind):
+    if machine.model.is_composed and not is_pooled(machine) and _is_charged(machine, kind):
         scenario = machine.scenario
         fault_count = read_number(machine, scenario.fault_cell) + 1
-        machine.transition.is_excluded |= fault_count > scenario.fault_limit
+        machine.transition.is_excluded |= fault_count > _get_fault_limit(machine)
         write_cell(machine, scenario.fault_cell, make_number(fault_count))
     push_word(machine.transition.actions, kind)
     push_word(machine.transition.actions, choice)
