@@ -58,6 +58,17 @@ _MAX_COMPOSED_COMMIT_COUNT = 8
 
 
 @compiled
+def _has_sum(machine: Machine, row: int) -> bool:
+    store = machine.terms
+    columns = get_elements(store, row)
+    for index in range(len(columns)):
+        value = columns[index]
+        if get_tag(value) == Tag.TERM and get_term(store, value).kind == TermKind.SUM:
+            return True
+    return False
+
+
+@compiled
 def _can_grow(machine: Machine, row_name: int, row: int) -> bool:
     """Return whether repeats of this write could give the state ever new values."""
     store, old_row = machine.terms, read_committed_row(machine, row_name)
@@ -89,11 +100,12 @@ def count_growth(machine: Machine, subject: int, limit: int) -> None:
 @compiled
 def count_growing_commit(machine: Machine) -> None:
     """Disable the actor's commit if more attempts than its input has would have made it."""
-    store, attempt, can_grow = machine.terms, machine.actor, False
+    store, attempt, can_grow, has_sum = machine.terms, machine.actor, False, False
     writes = get_elements(store, attempt.writes)
     for index in range(len(writes)):
         write = get_elements(store, writes[index])
-        can_grow = can_grow or _can_grow(machine, write[0], write[1])
+        if _can_grow(machine, write[0], write[1]):
+            can_grow, has_sum = True, has_sum or _has_sum(machine, write[1])
     if not can_grow:
         return
     subject = make_pair(
@@ -101,7 +113,8 @@ def count_growing_commit(machine: Machine) -> None:
     )
     is_root = attempt.input_index < machine.scenario.root_count
     if machine.model.is_composed:
-        count_growth(machine, subject, _MAX_COMPOSED_COMMIT_COUNT)
+        # Each multiple of a symbolic amount would have leaves of its own.
+        count_growth(machine, subject, 1 if has_sum else _MAX_COMPOSED_COMMIT_COUNT)
     elif not (is_root or is_poller(machine, attempt.input_index)):
         count_growth(machine, subject, get_attempt_limit(machine))
     elif not _spend_growth(machine, subject, get_attempt_limit(machine)):
