@@ -34,6 +34,8 @@ from retrycheck.slices.searches import SearchTask
 
 UNDECIDED_CONSTRAINTS_LIMIT = "the constraints on the values of a scenario were too hard to solve"
 _MAX_HINT_NAME_COUNT = 5
+# After a pooled search of a flow has failed this late, the rest of its cube has only exact ones.
+_MAX_WASTED_EXPANSION_COUNT = 20_000
 _REDUCTIONS = {
     Precision.POOLED: Reduction.POOLS,
     Precision.ATOMIC: Reduction.ATOMIC_STARTS,
@@ -88,6 +90,7 @@ class TaskSearch:
     ) -> None:
         self._space, self._task, self._settings = space, task, settings
         self._limits = lowered.scenario_search.limits
+        self._is_composed = lowered.scenario_search.slice.composition is not None
         self._end_time = time.monotonic() + budget.seconds
         self._queue = create_cube_queue(lowered, space, task)
         self._runner = LeafRunner(lowered, space, workspace, budget.memory_bytes)
@@ -137,9 +140,12 @@ class TaskSearch:
     ) -> None:
         runner, queue = self._runner, self._queue
         first_expansion = runner.expansion_count
+        is_pooled = mode.precision == Precision.POOLED
         try:
             runner.load_leaf(leaf, mode, Extent.VERDICT)
             progress = runner.run_quota(self._settings.large_expansion_count)
+            while progress == Progress.PAUSED and is_pooled and self._is_composed:  # It is limited.
+                progress = runner.run_quota(self._settings.large_expansion_count)
             while progress == Progress.PAUSED and poll_large_leaf and not self._find_limit():
                 poll_large_leaf()
                 progress = runner.run_quota(self._settings.large_expansion_count)
@@ -150,10 +156,13 @@ class TaskSearch:
                     queue.split_leaf(leaf, runner.read_trail())
                     return
         except KernelAbortError as error:
+            is_late = runner.expansion_count - first_expansion > _MAX_WASTED_EXPANSION_COUNT
+            if is_late and is_pooled and self._is_composed:
+                mode = mode._replace(avoids_pools=True)
             self._handle_abort(leaf, mode, error.reason)
             return
         if progress != Progress.PAUSED:
-            is_pooled = mode.precision == Precision.POOLED  # Its states have no symmetry.
+            # Pooled states have no symmetry.
             pooled_count = is_pooled * (runner.expansion_count - first_expansion)
             self._finish_leaf(leaf, runner.read_trail(), pooled_count)
         elif poll_large_leaf is None:

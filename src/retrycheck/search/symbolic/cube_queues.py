@@ -19,6 +19,7 @@ _MIN_GROUP_LENGTH = 64
 # Subtasks share no image with each other. So with this many orders, a short queue stays whole.
 _MIN_SHARED_ORDER_COUNT = 5
 _MAX_SHARED_LENGTH = 2_048
+_UNPOOLED_MODE = LeafMode(precision=Precision.ATOMIC, avoids_pools=True)
 
 
 class CubeQueue:
@@ -36,6 +37,7 @@ class CubeQueue:
         precisions: list[Precision],
     ) -> None:
         self._precisions = precisions
+        self._split_mode = LeafMode()
         work = decode_work_list(space, content)
         self._space = space
         self._pending = deque(work.cubes)
@@ -56,6 +58,7 @@ class CubeQueue:
     def take_leaf(self) -> tuple[Leaf, LeafMode] | None:
         """Remove the next cube. Return `None` if it is empty, or an image covers its witness."""
         cube, mode = self._pending.popleft()
+        self._split_mode = _UNPOOLED_MODE if mode.avoids_pools else LeafMode()
         if (leaf := self._space.create_leaf(cube)) is None:
             return None
         if (image := self._images.find_image(leaf)) is None:
@@ -67,7 +70,7 @@ class CubeQueue:
     def split_leaf(self, leaf: Leaf, trail: list[int]) -> Cube:
         """Queue the parts of the leaf's cube that contradict `trail`, and return the other one."""
         split = self._space.split_cube(leaf.cube, trail)
-        self._pending += map(PendingCube, split.others)
+        self._pending += (PendingCube(cube, self._split_mode) for cube in split.others)
         self.new_cube_count += len(split.others)
         self.split_counts.update(split.deciding_literals)
         return split.agreeing

@@ -22,8 +22,11 @@ class SymmetryLevel(IntEnum):
 
 
 class LeafMode(NamedTuple):
+    """If `avoids_pools`, no part of the cube gets a pooled search."""
+
     symmetry: SymmetryLevel = SymmetryLevel.FULL
     precision: Precision = Precision.POOLED
+    avoids_pools: bool = False
 
 
 class PendingCube(NamedTuple):
