@@ -6,15 +6,19 @@ and chains of repeats are far more frequent than in a real model.
 
 import random
 from collections import Counter
+from unittest import mock
 
 import pytest
 
+from retrycheck import forks
 from retrycheck.model.loader import ModelLoader
 from retrycheck.planner import blocker_masks, cascades, evaluation, fixpoint, graph
 from retrycheck.planner.evaluation import Evaluator
 from retrycheck.planner.planner import Planner
+from retrycheck.premises import checks
 from retrycheck.relations.index import ModelIndex
 from retrycheck.schema.options import RunOptions
+from retrycheck.slices.named_digests import compute_named_digest
 from retrycheck.slices.results import create_unknown
 from tests.support.drawn_results import draw_result
 from tests.support.models import load_document
@@ -212,3 +216,19 @@ def test_an_updated_index_equals_a_new_one(seed):
         assert index.sending_services == expected.sending_services
         assert index.subscribing_services == expected.subscribing_services
         assert index.relations._replace(profiles={}) == expected.relations._replace(profiles={})
+
+
+def test_digests_of_many_undecided_checks_come_from_forks(monkeypatch):
+    services = {name: generate_service(random.Random(name)) for name in SERVICE_NAMES}
+    document = {"topics": dict.fromkeys(TOPIC_NAMES, MESSAGE), "services": services}
+    plan = Planner("").plan_run(load_document(document).model, RunOptions())
+    members = [member for each in plan.services.values() for member in each.obligations.members]
+    for member in members:
+        member.check.outcome = member.check.create_outcome(create_unknown("limit", "drawn"))
+    monkeypatch.setattr(forks, "count_usable_cores", lambda: 2)
+    monkeypatch.setattr(evaluation, "MIN_FORKED_DIGEST_COUNT", 2)
+    with mock.patch.object(checks, "compute_named_digest", wraps=compute_named_digest) as spy:
+        Evaluator().evaluate_run(plan, {}, is_first_round=True)
+        digests = [member.check.get_named_digest(True) for member in members]
+    assert spy.call_count == 0
+    assert digests == [compute_named_digest(member.check.task.slice) for member in members]

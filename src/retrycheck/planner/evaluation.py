@@ -1,8 +1,9 @@
 """Evaluates runs one after another, each in time proportional to how it differs from another."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
+from retrycheck.forks import iter_memo_filling
 from retrycheck.model.linking.indexes import find_replaced_keys
 from retrycheck.planner.blocker_masks import BlockerMasks
 from retrycheck.planner.cascades import CascadeFinder
@@ -17,6 +18,8 @@ _MAX_STATE_COUNT = 4
 # not each have to undo it.
 _MAX_CHANGED_FRACTION = 0.1
 _MIN_CHANGED_LIMIT = 16
+# The digest of a wide slice takes about as long as a fork.
+MIN_FORKED_DIGEST_COUNT = 64
 
 
 @dataclass(frozen=True, slots=True)
@@ -82,6 +85,7 @@ class _State:
         self._fixpoint = Fixpoint(self.graph)
         self.verdicts: dict[str, ServiceVerdicts] = {}
         self.volatile_services: set[str] = set()
+        self._missing_checks: list[Check] = []
 
     def copy(self) -> "_State":
         state = _State(self._decider)
@@ -94,9 +98,13 @@ class _State:
         return state
 
     def evaluate_run(self, plan: RunPlan, outcomes: Outcomes, is_first_round: bool) -> Evaluation:
+        replaced = find_replaced_keys(self.graph.services, plan.services) & plan.services.keys()
+        members = (m for name in replaced for m in plan.services[name].obligations.members)
+        _prepare_digests({*self._missing_checks, *(member.check for member in members)})
         self.graph.update_parts(plan, outcomes)
         while not (is_first_round and outcomes.missing) and not self._update_verdicts(outcomes):
             self.graph.update_parts(plan, outcomes)
+        self._missing_checks = list(outcomes.missing)
         if outcomes.missing:
             return Evaluation(list(outcomes.missing), {})
         return Evaluation(
@@ -127,3 +135,18 @@ class _State:
             if outcomes.volatile_count != volatile_count:
                 self.volatile_services.add(name)
         return is_complete
+
+
+def _prepare_digests(checks: Iterable[Check]) -> None:
+    """Compute in forks the digests that the blockers of many undecided `checks` will hold."""
+    results = ((check, check.outcome.result) for check in checks if check.outcome)
+    undecided = [
+        check
+        for check, result in results
+        if result.verdict != "proven" and (result.incomplete_cause or not result.findings)
+        if True not in check.memo
+    ]
+    if len(undecided) >= MIN_FORKED_DIGEST_COUNT:
+        memos = [[check.memo] for check in undecided]
+        for _ in iter_memo_filling(memos, lambda index: undecided[index].get_named_digest(True)):
+            pass

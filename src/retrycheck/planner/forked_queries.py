@@ -75,7 +75,9 @@ class _Runner:
         self._collect_garbage()
 
     def _collect_garbage(self) -> None:
-        if gc.get_count()[0] - self._young_count > _MAX_YOUNG_OBJECT_COUNT:
+        # The first collection also visits the young objects of the caller.
+        limit = max(_MAX_YOUNG_OBJECT_COUNT, self._young_count // 4)
+        if gc.get_count()[0] - self._young_count > limit:
             gc.collect(0)
             self._young_count = 0
 

@@ -534,7 +534,8 @@ def _build_draft(plan: RunPlan, name: str) -> _Draft:
 def _count_changes(plan: RunPlan, new: Model) -> tuple[int, bool]:
     """Return the number of declarations that differ or lack a plan, and whether facts differ."""
     old = plan.pruned.declared if plan.pruned else plan.index.model
-    sections = ((old.services, new.services), (old.topics, new.topics))
-    count = len(old.services) - len(plan.services)
-    count += sum(len(find_replaced_keys(before, after)) for before, after in sections)
+    count = len(old.services) - len(plan.services) + len(find_replaced_keys(old.topics, new.topics))
+    for name in find_replaced_keys(old.services, new.services):
+        before, after = old.services.get(name), new.services.get(name)
+        count += not (before and after and before.digest == after.digest)
     return count, old.facts is not new.facts
