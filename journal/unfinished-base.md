@@ -44,3 +44,15 @@ A finished check leads to further ones, such as the search behind a rule's proof
 - The memos of summaries, verdicts and searched premises keep the unfinished outcomes that they read, and an edit takes those outcomes from its base. Before, each edit derived and rendered every unknown obligation again.
   The memos alone gained nothing: the first evaluation of an edit lacked the outcomes, and undid all that depended on them. They are now offered before it.
 - Unfinished checks get named digests only while a run has at most 32 of them, instead of 256. One takes up to 50 ms. Without it, the comparison does not recognize a renamed check.
+
+**Measured** with `benchmarks.pull_requests` on a quarter of the company with flows, 37 edits with merges. A hook held back the checks of a sixteenth of the base's operations for 215 to 325 s.
+Both clusters ran at the same time on four shared cores, once.
+
+| | Before | After |
+|---|---|---|
+| Edits: median, maximum | 18.9 s, 95 s | 2.8 s, 99 s |
+| Comments: median, maximum | 12.0 s, 90 s | 1.2 s, 4.1 s |
+| Edits over 30 s | 14 | 6 |
+| CPU-seconds of the planners for each edit | 2.2 | 1.0 |
+
+**Left.** Those six waited for checks that were held back, and two of them then reported no change. The likely cause is a comparison that needs a skipped check, but they were not examined.
