@@ -157,9 +157,12 @@ class Benchmark:
         self._base_report_path = directory / "base.json"
         self._sample: list[tuple[PlannedRun, Run]] = []
 
-    def submit_base(self) -> None:
-        """Make the base's finished run the `--base` of all later runs."""
-        run_id = run_client_command("submit", str(self._checkouts.base_directory), "--no-wait")
+    def select_base(self) -> None:
+        """Make the run on the empty cache the `--base`. The other shards submit it again."""
+        if self.phases:
+            run_id = self.phases[0].runs[0].run_id
+        else:
+            run_id = run_client_command("submit", str(self._checkouts.base_directory), "--no-wait")
         download_report(run_id, self._base_report_path)
         self._base_options = ["--base", run_id]
 
@@ -308,7 +311,7 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> list[Phase]
                 return benchmark.phases
         else:
             sleep_until(start_times[1] - BASE_SUBMISSION_LEAD_SECONDS)
-        benchmark.submit_base()
+        benchmark.select_base()
         for phase, start_time in zip(planned_phases, start_times[1:], strict=True):
             benchmark.run_phase(phase, start_time)
     asyncio.run(benchmark.compare_sample())
