@@ -55,4 +55,5 @@ Both clusters ran at the same time on four shared cores, once.
 | Edits over 30 s | 14 | 6 |
 | CPU-seconds of the planners for each edit | 2.2 | 1.0 |
 
-**Left.** Those six waited for checks that were held back, and two of them then reported no change. The likely cause is a comparison that needs a skipped check, but they were not examined.
+**Left.** In each of those six, the comparison was incomplete without a check that was held back, so the run waited for it by design. In four, one obligation of the edited service was blocked by an unfinished check of another service.
+One of these edits only changed the size of a pool, and then reported no change. A finer test of what an edit affects could spare it the wait.
