@@ -1,6 +1,6 @@
 """The continuations of an operation: the pollers and subscribers that finish its work."""
 
-from collections.abc import Collection, Iterable, Mapping, Set
+from collections.abc import Collection, Mapping, Set
 
 from retrycheck.analysis.commutation import can_commute, can_end_unfinished, collect_accesses
 from retrycheck.model.declarations import Operation, Table
@@ -17,6 +17,7 @@ from retrycheck.model.steps import (
     Write,
     iter_steps,
 )
+from retrycheck.schema.identity_memo import memoize_by_identity
 
 
 def find_continuations(
@@ -116,15 +117,14 @@ def collect_polled_columns(poller: Operation) -> set[str]:
 def does_same_job(operation: Operation, poller: Operation) -> bool:
     """Return whether the two have work with one label, or set a polled column to one literal."""
     assert poller.poll is not None
-    own, other = (
-        _collect_marks(iter_steps(each.steps), poller.poll.table) for each in (operation, poller)
-    )
+    own, other = (_collect_marks(each.steps, poller.poll.table) for each in (operation, poller))
     return not own.isdisjoint(other)
 
 
-def _collect_marks(steps: Iterable[Step], table: str) -> set[object]:
+@memoize_by_identity(256)
+def _collect_marks(steps: tuple[Step, ...], table: str) -> set[object]:
     marks: set[object] = set()
-    for step in steps:
+    for step in iter_steps(steps):
         if isinstance(step, Write | Publish | Call) and not step.bookkeeping:
             values = {**getattr(step, "values", {}), **(getattr(step, "assignments", None) or {})}
             literals = {(name, repr(v)) for name, v in values.items() if isinstance(v, Constant)}

@@ -12,6 +12,7 @@ from retrycheck.search.kernel.machine import (
 from retrycheck.search.kernel.points import NodeKind
 from retrycheck.search.kernel.tables import (
     NONE,
+    Monitor,
     Operation,
     Reduction,
     TableType,
@@ -170,6 +171,24 @@ def is_fused(machine: Machine) -> bool:
 @inlined
 def has_relaxed_deliveries(machine: Machine, input_index: int) -> bool:
     return is_relaxed(machine) and is_fusible(machine, get_operation(machine, input_index))
+
+
+@compiled
+def is_continued_baseline(machine: Machine) -> bool:
+    """Return whether only the continuations of a concurrent baseline observe an attempt's end.
+
+    They are due once it has returned, and that only admits more steps. So it takes its replies, its
+    releases and its end at once, and a lease that anyone can take by its expiry is not taken. A
+    fault that only ends an attempt without locks reaches no total that standing still does not.
+    """
+    model = machine.model
+    return (
+        machine.scenario.is_baseline
+        and model.monitor == Monitor.IDEMPOTENCY
+        and model.has_consumers
+        and len(model.retentions) == 0
+        and uses_reduction(machine, Reduction.ATOMIC_BLOCKS)
+    )
 
 
 @compiled

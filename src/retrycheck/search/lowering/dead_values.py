@@ -5,7 +5,7 @@ and is observed by version checks alone; a copy of it keeps whether the row has 
 
 A column is *observed* if its value can flow into a key, a comparison other than with `null`, a
 message or call that is deduplicated, overwrites or can be late, or a result under result replay.
-Columns that an `invariant` or a prefix read names, those of polled tables, and counters with a
+Columns that a table's conditions or a prefix read name, those of polled tables, and counters with a
 limit are observed too. So is a column that a write assigns and might leave unchanged, if that
 decides whether the write is work, or whether the row gets a new version under
 `mysql_repeatable_read`. An addition to the current value changes it exactly if the addend is not 0,
@@ -54,7 +54,7 @@ from retrycheck.model.expressions import (
     RowColumn,
     Unary,
     iter_conjuncts,
-    iter_subexpressions,
+    iter_nodes,
 )
 from retrycheck.model.steps import Step, iter_steps
 from retrycheck.schema.goals import StepReference
@@ -131,9 +131,8 @@ class _ValueFlow:
             for column in table.columns
         )
         for name, table in slice_.tables.items():
-            nodes = (
-                node for expression in table.invariant for node in iter_subexpressions(expression)
-            )
+            nodes = iter_nodes((*table.invariant, *table.final_state))
+            self._observed.update(Column(name, column) for column in table.transitions)
             self._observed.update(Column(name, n.name) for n in nodes if isinstance(n, RowColumn))
         self._late_targets = find_late_targets(slice_)
         self._observed.update(checks.counter_limits)

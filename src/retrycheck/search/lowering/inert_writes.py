@@ -5,7 +5,7 @@ row of an insert, if the table has no read, poller, condition or `retention`, an
 inserts that append or have `fresh()` in their key. No statement can meet such a row.
 
 Any other table without those observers is *unobserved* if no write of it has `where` or `as`, and
-each is an upsert that always changes its row, or a peer's write that cannot conflict and that no
+each is an upsert that always changes its row, or a write that cannot conflict and that no
 monitor counts. Its rows then only make steps wait or abort, and without `on_error` an abort is a
 crash. If the goal observes the end of faults, no value of the table may be `null`. Race freedom and
 serialization observe every table.
@@ -72,7 +72,8 @@ def find_unobserved_tables(
         if is_upsert and StepReference(operation.name, step.index) in changing_steps:
             return True
         is_peer = operation.name not in checks.monitored_operations and not checks.compares_totals
-        return is_peer and (not isinstance(step, Insert) or step.on_conflict != "fail")
+        is_uncounted = is_peer or checks.monitor == "invariants"
+        return is_uncounted and (not isinstance(step, Insert) or step.on_conflict != "fail")
 
     steps = (step for each in list_operations(slice_) for step in iter_steps(each.steps))
     if any(getattr(step, "on_error", None) is not None for step in steps):

@@ -9,13 +9,14 @@ from retrycheck.model.steps import (
     Call,
     Lock,
     Lookup,
+    PrefixRead,
     Publish,
     TableStatement,
     Write,
     iter_steps,
 )
 from retrycheck.semantics.bounds.call_results import list_result_members
-from retrycheck.semantics.properties.checks import Checks, build_checks, list_operations
+from retrycheck.semantics.properties.checks import Checks, list_operations
 from retrycheck.semantics.properties.provider_keys import resolve_aliases
 from retrycheck.slices.slices import Slice
 
@@ -29,11 +30,13 @@ class _Access(NamedTuple):
 
 def can_share_lists(slice_: Slice) -> bool:
     """An input that names a row also brings results for calls, and a row for reads by prefix."""
+    operations = list_operations(slice_)
     return (
         slice_.composition is None
         and slice_.bounds.inputs > 1
-        and any(operation.poll for operation in list_operations(slice_))
-        and not (slice_.goal.joined or build_checks(slice_).prefix_tables)
+        and any(operation.poll for operation in operations)
+        and not slice_.goal.joined
+        and not any(isinstance(s, PrefixRead) for o in operations for s in iter_steps(o.steps))
         and not any(list_result_members(slice_).values())
     )
 

@@ -30,12 +30,19 @@ from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.points import Point, PointKind
 from retrycheck.search.kernel.tables import NONE, Call, CallFlag
 from retrycheck.search.kernel.terms import NULL, Tag, get_element, get_elements, make_value
+from retrycheck.search.kernel.transitions.attempts import holds_any_lock
 from retrycheck.search.kernel.values import are_equal, has_null_key
 from retrycheck.search.native.primitives import compiled
 
 # A path that has left the first alternative more often ends its block. This keeps the paths of a
 # block quadratic in its calls, even if the attempt goes on after each timeout.
 _MAX_DEVIATION_COUNT = 1
+
+
+@compiled
+def is_lock_free(machine: Machine) -> bool:
+    attempt = machine.actor
+    return attempt.row_locks == NULL and not holds_any_lock(machine.terms, attempt.locks)
 
 
 @compiled
@@ -50,8 +57,8 @@ def is_eager_call(machine: Machine, point: Point) -> bool:
 @compiled
 def can_send_eagerly(machine: Machine, point: Point) -> bool:
     """Return whether the block of the actor goes on with `point`."""
-    attempt, transition, deviation_count = machine.actor, machine.transition, 0
-    if not is_eager_call(machine, point) or attempt.locks != NULL or attempt.row_locks != NULL:
+    transition, deviation_count = machine.transition, 0
+    if not (is_eager_call(machine, point) and is_lock_free(machine)):
         return False
     for index in range(transition.choice_index):
         deviation_count += transition.choices.words[2 * index] != 0
@@ -64,7 +71,7 @@ def has_redundant_faults(machine: Machine, call: Call) -> bool:
 
     A relaxed search offers those, so it spares the paths of a long block the others.
     """
-    model, attempt = machine.model, machine.actor
+    model = machine.model
     send, lost = model.points[call.send_point], model.points[call.lost_point]
     return (
         is_relaxed(machine)
@@ -73,8 +80,7 @@ def has_redundant_faults(machine: Machine, call: Call) -> bool:
         and not call.can_resend
         and call.transient_points == 0
         and model.call_flags[send.target] & CallFlag.IS_LATE == 0
-        and attempt.locks == NULL
-        and attempt.row_locks == NULL
+        and is_lock_free(machine)
         and is_fused(machine)
         and not (call.has_binding and (call.is_read_only or model.steps[send.step].is_bookkeeping))
     )

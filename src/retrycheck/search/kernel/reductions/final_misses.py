@@ -13,6 +13,7 @@ ends, since each expansion moves it forward. The monitors are those of `eager_ca
 from retrycheck.search.kernel.accessors import is_fused
 from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.points import Point
+from retrycheck.search.kernel.reductions.eager_calls import is_lock_free
 from retrycheck.search.kernel.tables import is_listed
 from retrycheck.search.kernel.terms import NULL, get_element
 from retrycheck.search.native.primitives import compiled
@@ -21,10 +22,10 @@ from retrycheck.search.native.primitives import compiled
 @compiled
 def record_miss(machine: Machine, point: Point) -> None:
     """The statement has not matched. A value that is no literal counts as one that can change."""
-    attempt, transition = machine.actor, machine.transition
+    transition = machine.transition
     is_first_step = transition.actions.count == 0
     if point.final_values == 0 or transition.row == NULL or not is_first_step:
         return
     value = get_element(machine.terms, transition.row, point.final_column)
-    if attempt.locks == NULL and attempt.row_locks == NULL and is_fused(machine):
+    if is_lock_free(machine) and is_fused(machine):
         transition.is_urgent |= is_listed(machine.model, point.final_values, value)

@@ -1,6 +1,6 @@
 """Named locks, each the pair of the name of its cell and its lifetime, and lost connections."""
 
-from retrycheck.search.kernel.accessors import has_alternatives, is_relaxed
+from retrycheck.search.kernel.accessors import has_alternatives, is_continued_baseline, is_relaxed
 from retrycheck.search.kernel.cells import CellKind, find_cell
 from retrycheck.search.kernel.enums import ActionKind, EventKind, Status
 from retrycheck.search.kernel.machine import Machine
@@ -90,7 +90,7 @@ def acquire_lock(machine: Machine, point: Point) -> int:
     name = evaluate_name(machine, CellKind.LOCK, point.target, point.key)
     if not is_running(machine):
         return NONE
-    is_skipped = point.is_plain_lease and is_relaxed(machine)
+    is_skipped = point.is_plain_lease and (is_relaxed(machine) or is_continued_baseline(machine))
     if (
         is_skipped
         or is_null_key(machine, name)

@@ -71,6 +71,7 @@ from retrycheck.search.kernel.accessors import (
     has_pooled_inputs,
     has_relaxed_deliveries,
     is_called,
+    is_continued_baseline,
     is_exact,
     is_fused,
     is_poller,
@@ -94,6 +95,7 @@ from retrycheck.search.kernel.reductions.eager_calls import (
     can_send_eagerly,
     has_redundant_faults,
     is_eager_call,
+    is_lock_free,
 )
 from retrycheck.search.kernel.tables import NONE, Monitor, Reduction, get_list
 from retrycheck.search.kernel.terms import FALSE, NULL, Tag, make_number, make_value
@@ -471,36 +473,17 @@ def _can_acknowledge_late(machine: Machine) -> bool:
 
 
 @compiled
-def _can_stand_still(machine: Machine) -> bool:
-    """Return whether only the continuations of a concurrent baseline observe the actor's end.
-
-    They are due once it has returned, and that only admits more steps. So it takes its replies and
-    its end at once, and a fault that only ends it reaches no total that standing still does not.
-    """
-    model = machine.model
-    return (
-        machine.scenario.is_baseline
-        and model.monitor == Monitor.IDEMPOTENCY
-        and model.has_consumers
-        and len(model.retentions) == 0
-        and uses_reduction(machine, Reduction.ATOMIC_BLOCKS)
-        and machine.actor.locks == NULL
-        and machine.actor.row_locks == NULL
-    )
-
-
-@compiled
 def _is_eager(machine: Machine) -> bool:
     """Return whether a fused attempt loses nothing by taking its next step or crashing now."""
     model, attempt = machine.model, machine.actor
     point = model.points[attempt.point]
     if has_pooled_inputs(machine):
         return False  # A member costs less than the crash that could take the place of its step.
-    if _can_stand_still(machine):
-        return point.kind in (PointKind.REPLY, PointKind.FINISH, PointKind.ABORT)
-    if not (is_fused(machine) or model.is_composed) or (
-        model.has_observable_locks and holds_any_lock(machine.terms, attempt.locks)
-    ):
+    if model.has_observable_locks and holds_any_lock(machine.terms, attempt.locks):
+        return False
+    if is_continued_baseline(machine):
+        return point.kind in (PointKind.REPLY, PointKind.RELEASE, PointKind.FINISH, PointKind.ABORT)
+    if not (is_fused(machine) or model.is_composed):
         return False
     if point.kind == PointKind.REPLY:
         return model.monitor != Monitor.SERIALIZATION and attempt.awaited_input == NONE
@@ -643,7 +626,7 @@ def continue_attempt(machine: Machine) -> None:
     can_become_stale = get_acting_input(machine).can_become_stale and not attempt.is_stale
     fault_count = 2 if can_become_stale and not machine.scenario.is_baseline else 1
     fault = 0 if have_faults_stopped(machine) else choose_alternative(machine, 1 + fault_count)
-    is_crash, can_stand_still = fault == 1, _can_stand_still(machine)
+    is_crash, can_stand_still = fault == 1, is_continued_baseline(machine) and is_lock_free(machine)
     if fault == 2:
         record_action(machine, ActionKind.STALE, NULL)
         attempt.is_stale = True
