@@ -129,12 +129,11 @@ def get_first_poller(document):
 
 
 def assert_low_growth(small, large):
-    """The second saga is twice as long. Before, each phase multiplied the work."""
-    print(small, large)
+    """The second saga is twice as long."""
     assert large.search_count <= 2 * small.search_count
     assert large.leaf_count <= 4 * small.leaf_count
-    assert large.work_count <= 8 * small.work_count
-    assert large.baseline_state_count <= 8 * small.baseline_state_count
+    assert large.work_count <= 5 * small.work_count
+    assert large.baseline_state_count <= 5 * small.baseline_state_count
 
 
 @pytest.mark.parametrize(
@@ -175,9 +174,19 @@ def test_work_for_claimed_steps(requirement, monkeypatch):
     )
 
 
+def test_work_for_two_sagas_that_share_a_row(monkeypatch):
+    """They are searched together, which squares the work, but no more."""
+    documents = [build_ladder_document(step_count) for step_count in (2, 4)]
+    for service in (document["services"]["shop"] for document in documents):
+        service["tables"]["stock"] = {"key": "id", "columns": {"is_open": "bool"}}
+        step = {"update": "stock", "key": "'all'", "set": {"is_open": True}, "bookkeeping": True}
+        service["operations"]["step0"]["steps"].insert(0, step | {"where": "not row.is_open"})
+    small, large = (measure_proof(d, "shop.create/recoverability", monkeypatch) for d in documents)
+    assert large.work_count <= 16 * small.work_count
+
+
 def test_requeued_rows_reuse_their_inputs(monkeypatch):
     work = measure_proof(build_claim_document(2), "shop.create/invariants", monkeypatch)
-    print(work)
     assert work.work_count < 1_000_000
 
 

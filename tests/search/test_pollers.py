@@ -7,6 +7,8 @@ from msgspec.structs import replace
 
 from retrycheck.search.decoding import SHARED_LISTS_LIMIT
 from retrycheck.search.engine import Reduction, lower_search
+from retrycheck.search.lowering import model as lowering
+from retrycheck.search.lowering.final_misses import FinalMiss, FinalMisses
 from retrycheck.search.lowering.shared_lists import can_share_lists
 from retrycheck.semantics.bounds.relaxation import admit_later_rows
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
@@ -18,11 +20,17 @@ from tests.support.kernel_searches import search_all
 from tests.support.models import load_document
 from tests.support.random_sagas import generate_random_saga
 from tests.support.sample_scenarios import iter_samples
-from tests.support.search_checks import close_finding, iter_slices, list_seeds
+from tests.support.search_checks import (
+    REDUCTION_SETS,
+    close_finding,
+    compare_with_plain_search,
+    iter_slices,
+    list_seeds,
+)
 
-# These have no case for pollers.
-PLAIN_REDUCTIONS = (Reduction.SLOT_SYMMETRY, Reduction.DEAD_VALUES, Reduction.INDEPENDENCE)
-LIMITS = SearchLimits(leaf_count=2_000, state_count=150_000, ends_search=True)
+# Without it, few lists of two rows fit the limits. `test_each_reduction_alone` covers it.
+PLAIN_REDUCTIONS = (Reduction.INDEPENDENCE,)
+LIMITS = SearchLimits(leaf_count=2_000, state_count=100_000, ends_search=True)
 BOUNDS = ({"retries": 1, "redeliveries": 0}, {"retries": 0, "redeliveries": 1}, {})
 
 
@@ -76,6 +84,41 @@ def compare_saga(seed):
 def test_reduced_search_has_the_findings_of_the_plain_one(seed):
     endings = compare_saga(seed)
     assert endings["proven"] + endings["violated"] > 0
+
+
+@pytest.mark.parametrize("seed", list_seeds(6))
+def test_each_reduction_alone(seed):
+    """Single scenarios can have two rows, and still fit the plain search."""
+    searches = (ScenarioSearch(admit_later_rows(s), "may", True) for s in list_saga_slices(seed))
+    assert sum(compare_with_plain_search(s, REDUCTION_SETS, 2, 2 << 20, seed) for s in searches) > 0
+
+
+def claim_one_entity(slice_, _checks):
+    return {operation.name: ["id"] for operation in (slice_.operation, *slice_.peers)}
+
+
+def claim_every_miss(misses, _operation, step):
+    return (
+        FinalMiss("status", ["s0", "s1", "s2", "done", "undoing", "undone"]) if step.where else None
+    )
+
+
+def claim_every_poller(checks):
+    return set(checks.consumers)
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "fault", "seed"),
+    [
+        (lowering, "map_entity_fields", claim_one_entity, 0),
+        (lowering, "find_always_continued", claim_every_poller, 0),
+        (FinalMisses, "find_final_miss", claim_every_miss, 0),
+    ],
+)
+def test_comparison_finds_an_unsound_condition(owner, name, fault, seed, monkeypatch):
+    monkeypatch.setattr(owner, name, fault)
+    with pytest.raises(AssertionError):
+        compare_saga(seed)
 
 
 @pytest.mark.parametrize("seed", list_seeds(12))

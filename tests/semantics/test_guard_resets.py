@@ -1,6 +1,6 @@
 """Sequences of peers that reset a guard are searched, or else nothing is proven."""
 
-from itertools import pairwise
+from itertools import combinations, pairwise
 
 import pytest
 import yaml
@@ -9,6 +9,7 @@ from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.guards import check_omitted_resets
 from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.search.engine import lower_search
+from retrycheck.semantics.bounds import guard_resets
 from retrycheck.semantics.bounds.guard_resets import find_unsearched_reset, list_guard_resets
 from retrycheck.semantics.traces.replay import replay_trace
 from retrycheck.slices.searches import ScenarioSearch
@@ -243,3 +244,38 @@ def test_a_reset_behind_many_bindings_is_found(copy_count, tests_each_copy):
 def test_a_run_that_forgets_its_bindings_proves_nothing():
     result = check_omitted_resets(build_slice_with_copies(12, tests_each_copy=True))
     assert (result.verdict, result.cause) == ("unknown", "limit")
+
+
+def test_joint_resets_build_no_combination_that_is_too_long(monkeypatch):
+    """Each guard has 16 plans of two inputs, and no two such plans fit one list."""
+    valves = [f"valve{index}" for index in range(4)]
+    request = {"fields": {"id": "string", "bed": "string"}, "identity": "id"}
+
+    def build_operation(old, new, assignments):
+        update = {"update": "beds", "key": "input.bed"}
+        steps = [
+            update | {"where": f"row.{valve} == {old}", "set": {valve: new} | assignments}
+            for valve in valves
+        ]
+        return {"request": request, "steps": [{"transaction": steps}]}
+
+    operations = {"irrigate": build_operation("shut", "open", {"liters": "row.liters + 1"})}
+    for index in range(4):
+        operations[f"drain{index}"] = build_operation("open", "draining", {})
+        operations[f"shut{index}"] = build_operation("draining", "shut", {})
+    columns = dict.fromkeys(valves, ["shut", "open", "draining"]) | {"liters": "int"}
+    tables = {"beds": {"key": "bed", "initial": "present", "columns": columns}}
+    model = load_document(
+        {"services": {"farm": {"tables": tables, "operations": operations}}}
+    ).model
+    compared = []
+    monkeypatch.setattr(guard_resets, "_are_separate_guards", compared.append)
+    assert list_guard_resets(build_requirement_slice(model, "farm.irrigate/idempotency"))
+    assert not compared
+
+
+@pytest.mark.parametrize("count", [2, 3])
+def test_short_combinations_are_those_that_fit(count):
+    lengths = [2, 1, 0, 2, 1, 1, 3]
+    expected = [c for c in combinations(range(7), count) if sum(lengths[i] for i in c) <= 3]
+    assert list(guard_resets._iter_short_combinations(lengths, count, 3)) == expected

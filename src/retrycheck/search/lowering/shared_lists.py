@@ -96,7 +96,11 @@ def _iter_accesses(
         fields = {name: InputField(name) for name in operation.input.fields}
         yield create_access(("topic", operation.topic), fields)
     consumed_topics = {consumer.operation.topic for consumer in checks.consumers.values()}
+    polled_tables = {poll.table for c in checks.consumers.values() if (poll := c.operation.poll)}
     for step in iter_steps(operation.steps):
+        is_unique = any(isinstance(part, Fresh) for part in getattr(step, "key", ()))
+        if is_unique and getattr(step, "table", None) not in polled_tables:
+            continue  # Another access could name it only by a value that is no input's field.
         if isinstance(step, TableStatement) and step.table in written_tables:
             yield create_access(("table", step.table), step.key)
         elif isinstance(step, Lock):

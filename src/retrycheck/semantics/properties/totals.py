@@ -25,7 +25,7 @@ class BaselineTotals(Protocol):
         """Whether some monitored input returns in no execution of the baseline."""
 
     def list_reached_totals(self, bound: Total) -> list[Total]:
-        """Return one total of the baseline that contains `bound`, or else all of its totals."""
+        """Return one total of the baseline that contains `bound`, or else its maximal ones."""
 
     def list_complete_totals(self) -> list[Total]: ...
 

@@ -159,7 +159,7 @@ def _is_copy(machine: Machine, root: int) -> bool:
     if machine.model.monitor != Monitor.RECOVERABILITY or not has_bit(scenario.active_roots, root):
         return False
     for index in range(scenario.root_count, scenario.input_count):
-        if is_same_message(machine, index, root):
+        if _is_used(scenario, index) and is_same_message(machine, index, root):
             return True
     return False
 
@@ -184,6 +184,7 @@ def list_inputs(machine: Machine, arisen: int) -> None:
         current = scenario.inputs[scenario.root_count + position]
         if entries[position] == NULL:
             current.operation, current.class_index, current.rows = CHECKED_OPERATION, NONE, NULL
+            current.parent = NONE
             continue
         scenario.arisen_inputs |= 1 << scenario.root_count + position
         entry = get_elements(machine.terms, entries[position])

@@ -35,10 +35,10 @@ some input has failed twice since the last return, and so also since the last re
 component.
 """
 
-from retrycheck.search.kernel.cells import CellKind
+from retrycheck.search.kernel.cells import Cell, CellKind
 from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.tables import NONE
-from retrycheck.search.kernel.terms import get_element, get_payload
+from retrycheck.search.kernel.terms import get_element, get_payload, has_generated
 from retrycheck.search.kernel.words import has_bit
 from retrycheck.search.native.primitives import compiled
 
@@ -73,17 +73,24 @@ def find_component(machine: Machine, remaining_inputs: int) -> int:
 
 
 @compiled
+def _ties_inputs(machine: Machine, cell: Cell) -> bool:
+    """Components number their arisen inputs alike, so equal generated names are other cells.
+
+    A generated value can reach another component only through a cell that ties the two.
+    """
+    kind = get_payload(get_element(machine.terms, cell.name, 0))
+    is_private = not machine.model.is_composed and has_generated(machine.terms, cell.name)
+    return cell.changing_inputs != 0 and has_bit(_SHARED_KINDS, kind) and not is_private
+
+
+@compiled
 def has_conflict(machine: Machine, component: int) -> bool:
     """Return whether a cell is changed on one side of the component and accessed on the other."""
     dictionary = machine.dictionary
     for cell_index in range(dictionary.cell_count):
         cell = dictionary.cells[cell_index]
         is_shared = cell.accessing_inputs & component and cell.accessing_inputs & ~component
-        if (
-            is_shared
-            and cell.changing_inputs != 0
-            and has_bit(_SHARED_KINDS, get_payload(get_element(machine.terms, cell.name, 0)))
-        ):
+        if is_shared and _ties_inputs(machine, cell):
             return True
     return False
 
@@ -109,7 +116,6 @@ def group_inputs(machine: Machine) -> bool:
         remaining_inputs &= ~component
     for cell_index in range(machine.dictionary.cell_count):
         cell = machine.dictionary.cells[cell_index]
-        kind = get_payload(get_element(machine.terms, cell.name, 0))
-        if cell.changing_inputs != 0 and has_bit(_SHARED_KINDS, kind):
+        if _ties_inputs(machine, cell):
             _join_inputs(machine, cell.accessing_inputs)
     return machine.valuation.groups[0] != all_inputs

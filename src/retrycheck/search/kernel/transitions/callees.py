@@ -66,7 +66,7 @@ def _find_input(machine: Machine, callee: int, fields: int) -> int:
             has_ended = flags & (Delivery.IS_SETTLED | Delivery.IS_DROPPED) != 0
             if has_ended and read_reply(machine, last_index) == NULL:
                 return last_index
-    return add_input(machine, callee, fields, machine.actor.input_index, last_index)
+    return add_input(machine, callee, fields, machine.actor.input_index, last_index, NULL)
 
 
 @compiled
