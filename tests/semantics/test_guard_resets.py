@@ -263,7 +263,7 @@ def test_joint_resets_build_no_combination_that_is_too_long(monkeypatch):
     for index in range(4):
         operations[f"drain{index}"] = build_operation("open", "draining", {})
         operations[f"shut{index}"] = build_operation("draining", "shut", {})
-    columns = dict.fromkeys(valves, ["shut", "open", "draining"]) | {"liters": "int"}
+    columns = {valve: ["shut", "open", "draining"] for valve in valves} | {"liters": "int"}
     tables = {"beds": {"key": "bed", "initial": "present", "columns": columns}}
     model = load_document(
         {"services": {"farm": {"tables": tables, "operations": operations}}}

@@ -257,6 +257,8 @@ def compute_slots(machine: Machine, move: Move, acting_slot: int, slots: Vector)
 @inlined
 def sort_slots(slots: Pointer, count: int) -> None:
     """Sort in descending order, without a branch on the codes."""
+    while count > 2 and slots[count - 1] == 0:  # A baseline has a slot for each possible input.
+        count -= 1
     for last in range(1, count):
         for index in range(last, 0, -1):
             left, right = slots[index - 1], slots[index]
