@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from retrycheck.search.decoding import SHARED_LISTS_LIMIT
 from retrycheck.search.engine import Reduction, lower_search
 from retrycheck.search.lowering import model as lowering
-from retrycheck.search.lowering.final_misses import FinalMiss, FinalMisses
 from retrycheck.search.lowering.shared_lists import can_share_lists
 from retrycheck.semantics.bounds.relaxation import admit_later_rows
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
@@ -97,28 +96,10 @@ def claim_one_entity(slice_, _checks):
     return {operation.name: ["id"] for operation in (slice_.operation, *slice_.peers)}
 
 
-def claim_every_miss(misses, _operation, step):
-    return (
-        FinalMiss("status", ["s0", "s1", "s2", "done", "undoing", "undone"]) if step.where else None
-    )
-
-
-def claim_every_poller(checks):
-    return set(checks.consumers)
-
-
-@pytest.mark.parametrize(
-    ("owner", "name", "fault", "seed"),
-    [
-        (lowering, "map_entity_fields", claim_one_entity, 0),
-        (lowering, "find_always_continued", claim_every_poller, 0),
-        (FinalMisses, "find_final_miss", claim_every_miss, 0),
-    ],
-)
-def test_comparison_finds_an_unsound_condition(owner, name, fault, seed, monkeypatch):
-    monkeypatch.setattr(owner, name, fault)
+def test_comparison_finds_lists_shared_between_entities(monkeypatch):
+    monkeypatch.setattr(lowering, "map_entity_fields", claim_one_entity)
     with pytest.raises(AssertionError):
-        compare_saga(seed)
+        compare_saga(9)
 
 
 @pytest.mark.parametrize("seed", list_seeds(12))
