@@ -4,12 +4,17 @@ RETRYCHECK_MODEL_COUNT and RETRYCHECK_SEED select more or other histories.
 """
 
 import asyncio
+import json
 import os
 import pickle
 import random
+import subprocess
+import sys
 
 import pytest
 
+from benchmarks.company import generate_company
+from retrycheck.files import read_model_files
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline import snapshots
 from retrycheck.pipeline.control import RunControl
@@ -19,6 +24,9 @@ from retrycheck.pipeline.snapshots import decode_pipeline, encode_pipeline, shou
 from retrycheck.report.reading import LazyReport
 from retrycheck.schema.options import RunOptions
 from tests.differential.test_edit_sequences import DelayingExecutor, ForgetfulCache, load_files
+from tests.plan.test_lint_growth import SHAPES
+from tests.support import growing_models
+from tests.support.drawn_results import DrawingExecutor
 from tests.support.edit_sequences import ModelHistory
 from tests.support.models import REPOSITORY_ROOT, load_path, load_text
 from tests.support.random_slices import list_seed_batches
@@ -118,3 +126,19 @@ def test_a_snapshot_cannot_call_a_function(tmp_path):
     pipeline = decode_pipeline(snapshots._build_header(body) + body, load_path(EXAMPLE_PATH))
     assert pipeline.latest_plan is None
     assert not (tmp_path / "created").exists()
+
+
+@pytest.mark.parametrize("shape", ["has_flows", "is_tangled", "retailer", *SHAPES])
+def test_snapshot_of_a_company_holds_only_permitted_classes(shape, tmp_path):
+    """Another class in a derived relation would make each new planner start from nothing."""
+    if shape == "retailer":
+        script = REPOSITORY_ROOT / "benchmarks" / "independent" / "retailer" / "generate.py"
+        subprocess.run([sys.executable, script, "--seed=1", "--scale=0.05", tmp_path], check=True)
+        files = read_model_files(tmp_path / "base")
+    elif shape in SHAPES:
+        files = {"model.json": json.dumps(getattr(growing_models, f"build_{shape}")(16)).encode()}
+    else:
+        files = generate_company(seed=3, scale=0.04, **{shape: True}).files
+    loaded, pipeline = ModelLoader().load(files), Pipeline()
+    asyncio.run(pipeline.run(loaded, RunOptions(), MemoryCache(), DrawingExecutor(0)))
+    assert decode_pipeline(encode_pipeline(pipeline), loaded).is_restored

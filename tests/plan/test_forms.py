@@ -11,6 +11,8 @@ from benchmarks.company import generate_company, iter_edits
 from retrycheck.lints.queries import run_query
 from retrycheck.model.loader import ModelLoader
 from retrycheck.model.type_channels import format_type_suffixes
+from retrycheck.pipeline.run import Pipeline
+from retrycheck.pipeline.snapshots import decode_pipeline, encode_pipeline
 from retrycheck.planner import forked_queries
 from retrycheck.planner.planner import Planner
 from retrycheck.planner.typed_hazards import FORMS
@@ -18,6 +20,7 @@ from retrycheck.relations.index import ModelIndex
 from retrycheck.relations.views import DerivedRelations
 from retrycheck.schema.options import RunOptions
 from tests.support.models import load_document
+from tests.support.runs import render_model
 
 FIELDS = {"id": "string", "order_id": "string", "action": ["pay", "cancel"], "amount": "int"}
 MESSAGE = {"fields": FIELDS, "identity": "id"}
@@ -155,6 +158,18 @@ def test_forms_after_pull_requests_equal_separate_ones(shape):
         planner.forget_earlier_runs()
         plan = planner.plan_run(loader.load(company.files | edit.changed_files).model, RunOptions())
         assert assert_forms_equal_separate_ones(plan) > 0
+
+
+def test_snapshot_survives_the_error_of_a_derived_relation():
+    """To compare an entry, a form can compute it for a step that it does not have."""
+    loaded, pipeline = load_document(DOCUMENT), Pipeline()
+    render_model(loaded, pipeline=pipeline)
+    key = ("_list_outputs", "orders.absent")
+    assert isinstance(pipeline.latest_plan.derived.get_entry(key).values, KeyError)
+    restored = decode_pipeline(encode_pipeline(pipeline), loaded)
+    assert restored.is_restored
+    with pytest.raises(KeyError):
+        restored.latest_plan.derived.get_values(key)
 
 
 def list_split_operations(document):

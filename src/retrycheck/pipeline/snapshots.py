@@ -10,6 +10,7 @@ import io
 import pickle
 import zlib
 from collections.abc import Callable
+from types import NoneType
 from typing import Any, cast
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
@@ -27,6 +28,8 @@ from retrycheck.planner.verdicts import ServiceDecider, ServiceVerdicts
 from retrycheck.premises.checks import Check
 from retrycheck.premises.composed_checks import ComposedCheck
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.views import OmittedError
+from retrycheck.relations.work_limit import WorkLimitError
 from retrycheck.schema.requirements import get_service_name
 
 _CHECKSUM_BYTES = 4
@@ -34,7 +37,7 @@ _CHECKSUM_BYTES = 4
 _MAX_PLANNED_FRACTION = 0.05
 # A snapshot can create only these classes and those of `_DATA_PACKAGES`, none of which does I/O.
 _CONTAINERS = {
-    "builtins": ("dict", "frozenset", "set", "list"),
+    "builtins": ("dict", "frozenset", "set", "list", "bool", "int", "str"),
     "collections": ("Counter", "defaultdict"),
     "weakref": ("WeakKeyDictionary", "WeakValueDictionary"),
 }
@@ -152,11 +155,20 @@ class _Pickler(pickle.Pickler):
                 return replace(value, services=_ServiceDigests(value.services)).__reduce__()
             case _ServiceDigests():
                 return _find_services, ({name: each.digest for name, each in value.items()},)
+            case type() if value is NoneType:
+                return _get_none_type, ()
+            case Exception() if not isinstance(value, WorkLimitError):
+                return OmittedError, ()
             case ServiceDecider() | WeakValueDictionary():
                 return type(value), ()
             case WeakKeyDictionary():
                 return WeakKeyDictionary, (dict(value),)
         return NotImplemented
+
+
+def _get_none_type(*, sources: object) -> type:
+    """Its usual pickle calls `type`, with which a snapshot could define classes."""
+    return NoneType
 
 
 def _find_source(
@@ -183,7 +195,7 @@ class _Unpickler(pickle.Unpickler):
         self._sources = sources
 
     def find_class(self, module: str, name: str) -> Callable[..., Any]:
-        for function in (_find_source, _find_services):
+        for function in (_find_source, _find_services, _get_none_type):
             if (module, name) == (__name__, function.__name__):
                 return functools.partial(function, sources=self._sources)
         is_own = module.startswith(_DATA_PACKAGES) or module in (*_DATA_MODULES, __name__)

@@ -66,6 +66,10 @@ def _check_name(name: str) -> None:
         raise ValueError(f"two derived relations or projections have the name {name}")
 
 
+class OmittedError(Exception):
+    """Stands for the error of an entry in a snapshot. The first reader computes it again."""
+
+
 class _Entry(NamedTuple):
     values: Mapping[Any, Any] | Exception
     reads: tuple[Subject, ...]
@@ -178,7 +182,8 @@ class DerivedRelations:
         return True
 
     def get_values(self, key: Subject) -> Mapping[Any, Any]:
-        values = self.get_entry(key).values
+        if type(values := self.get_entry(key).values) is OmittedError:
+            values = self._compute_entry(key).values
         if isinstance(values, Exception):
             raise copy.copy(values)  # The entry must not keep a traceback.
         return values
@@ -208,7 +213,7 @@ class DerivedRelations:
 
     def _compute_entry(self, key: Subject) -> _Entry:
         entry = self._original.derived._find_entry(key) if self._original else None
-        if entry is not None and self.equals_original(entry.reads):
+        if entry and type(entry.values) is not OmittedError and self.equals_original(entry.reads):
             self._entries[key] = entry
             if self._new_entries is not None:
                 self._new_entries.append((key, None))
