@@ -9,6 +9,7 @@ import pytest
 from retrycheck.graphs import iter_components
 from retrycheck.lints import (
     contenders,
+    double_routes,
     early_reads,
     fan_out,
     late_copies,
@@ -61,7 +62,7 @@ def list_all_subscribers(relations, topic):
 
 
 def disable_reductions(monkeypatch):
-    for module in (fan_out, resends, late_copies):
+    for module in (fan_out, resends, late_copies, double_routes):
         monkeypatch.setattr(module, "can_fan_out", lambda *_, **__: True)
     replacements = {
         (resends, "can_give_hazard"): lambda *_: True,

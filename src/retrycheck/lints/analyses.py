@@ -24,19 +24,25 @@ class OperationAnalyses:
         self._accesses: dict[str, Accesses] = {}
 
     def get_preconditions(self, operation: str) -> Preconditions:
-        for name in list_transitive_callees(self._relations, operation)[:-1]:
+        for name in self._list_missing_callees(operation):
             self.get_accesses(name)
         profile = self._relations.profiles[get_service_name(operation)]
         return get_preconditions(profile, operation, self._accesses)
 
     def get_accesses(self, operation: str) -> Accesses:
         if operation not in self._accesses:
-            for name in list_transitive_callees(self._relations, operation):
-                if name not in self._accesses:
-                    profile = self._relations.profiles[get_service_name(name)]
-                    analysis = get_preconditions(profile, name, self._accesses).analysis
-                    self._accesses[name] = analysis.accesses
+            for name in (*self._list_missing_callees(operation), operation):
+                profile = self._relations.profiles[get_service_name(name)]
+                analysis = get_preconditions(profile, name, self._accesses).analysis
+                self._accesses[name] = analysis.accesses
         return self._accesses[operation]
+
+    def _list_missing_callees(self, operation: str) -> list[str]:
+        """The accesses of a callee are known only with those of all that it calls."""
+        if all(name in self._accesses for name in self._relations.callees.get(operation, ())):
+            return []
+        callees = list_transitive_callees(self._relations, operation)[:-1]
+        return [name for name in callees if name not in self._accesses]
 
 
 def get_preconditions(

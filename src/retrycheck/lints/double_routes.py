@@ -15,6 +15,7 @@ from retrycheck.analysis.footprints import Channel, get_output_channel, is_send
 from retrycheck.lints.attempts import Attempt, OpaqueValue, StepInstance, TracedValue
 from retrycheck.lints.fan_out import (
     WORK_LEVEL,
+    can_fan_out,
     guard_fan_out,
     iter_all_sites,
     map_relayed_work,
@@ -38,7 +39,7 @@ from retrycheck.lints.repeated_work import (
     record_failures,
 )
 from retrycheck.lints.resends import iter_repeat_hazards
-from retrycheck.lints.return_paths import ANY_FIELD, map_field_sources
+from retrycheck.lints.return_paths import ANY_FIELD, list_leading_subscribers, map_field_sources
 from retrycheck.lints.version_guards import is_increment
 from retrycheck.lints.work_records import (
     RecordedWork,
@@ -204,7 +205,24 @@ def _iter_receiving_sites(
             for channel in names.values()
             if channel.is_topic
         ):
-            yield from iter_all_sites([site])
+            is_wide = can_fan_out(site, is_relayed=False)
+            select = functools.partial(_select_inserting_subscribers, own)
+            yield from (
+                iter_all_sites([site])
+                if is_wide
+                else iter_all_sites([site], select_subscribers=select)
+            )
+
+
+def _select_inserting_subscribers(insert: StepInstance, publish: StepInstance) -> list[str]:
+    """Return the subscribers of `publish` that write the table of `insert`, or lead to a writer."""
+    profile, topic = insert.attempt.profile, get_step_target(publish.step)
+    writers = {name for name, _ in profile.table_writers[get_step_target(insert.step)]}
+    ends = frozenset(profile.footprints[name].input_channel for name in writers)
+    names = list_leading_subscribers(insert.attempt.relations, topic, ends)[None].union(
+        writers.intersection(profile.subscribers.get(topic, ()))
+    )
+    return [name for name in list_subscribers(insert.attempt.relations, topic) if name in names]
 
 
 def _map_data(insert: StepInstance) -> dict[str, TracedValue]:

@@ -62,12 +62,12 @@ def iter_all_sites(
     targets: frozenset[Target] | None = None,
     is_relayed: bool = False,
     list_sites: Callable[[Attempt], list[StepInstance]] = Attempt.list_sites,
-    subscribers: Mapping[StepInstance, list[str]] = {},
+    select_subscribers: Callable[[StepInstance], Iterable[str] | None] = lambda site: None,
 ) -> Iterator[StepInstance]:
     """As `iter_reached_sites`, but it raises `FanOutError` in place of following a wide message.
 
-    With `targets`, it skips the subscribers that lead to no work on these. `subscribers` has the
-    only ones to follow for some publishes.
+    With `targets`, it skips the subscribers that lead to no work on these. `select_subscribers`
+    can return the only ones to follow for a publish.
     """
     delivery_count, topics = 0, list[str]()
 
@@ -77,8 +77,8 @@ def iter_all_sites(
         if not isinstance(step, Publish):
             return attempt.list_receivers(step)
         relations = attempt.relations
-        if subscribers and site in subscribers:
-            names = subscribers[site]
+        if (selected := select_subscribers(site)) is not None:
+            names = list(selected)
         elif targets is None:
             names = list_subscribers(relations, step.topic)
         else:

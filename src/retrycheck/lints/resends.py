@@ -187,8 +187,7 @@ class _Resends:
         channel = footprints[name].input_channel
         for sent in list_source_channels(relations, channel) if timed - {name} else ():
             for sender in list_callers(relations, sent):
-                summary = summarize_sender(relations, sender, sent, channel)[None]
-                if not can_give_hazard(relations, search, summary, self.failed):
+                if not can_give_hazard(relations, search, sender, sent, self.failed):
                     continue
                 failed = frozenset(self.failed)
                 found = _check_sender(relations, search, sent, sender, failed)

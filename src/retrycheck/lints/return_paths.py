@@ -130,6 +130,22 @@ def map_field_sources(
     return {current: frozenset(names) for current, names in sources.items()}
 
 
+@derive_relation(level=2)
+def list_leading_subscribers(
+    relations: Relations, topic: str, ends: frozenset[Channel]
+) -> Mapping[None, set[str]]:
+    """Return the subscribers of `topic` that lead to an input on one of `ends`, by any sends."""
+    sources = [map_field_sources(relations, end, ANY_FIELD) for end in sorted(ends)]
+    return {
+        None: {
+            sender.operation
+            for output, senders in _group_receivers(relations, Channel(topic, True))[None].items()
+            if output in ends or any(output in each for each in sources)
+            for sender in senders
+        }
+    }
+
+
 def _collect_key_sources(
     relations: Relations, channel: Channel, end: Channel, fields: _Fields
 ) -> set[str]:

@@ -38,14 +38,18 @@ class InputShape(NamedTuple):
 
 
 class SenderSummary(NamedTuple):
-    """The `shapes` of the inputs from one sender, and the `tables` that their paths access.
-
-    Its sends beside the first of a path lead to work on `targets`. The trace of any of its sends
-    can end with a `FanOutError` for one of `wide_topics`.
-    """
+    """The `shapes` of the inputs from one sender, and the `tables` that their paths access."""
 
     shapes: frozenset[InputShape]
     tables: frozenset[tuple[str, str]]
+
+
+class SenderWork(NamedTuple):
+    """The sends of a sender beside that which begins a path lead to work on `targets`.
+
+    The trace of any of its sends can end with a `FanOutError` for one of `wide_topics`.
+    """
+
     targets: frozenset[Target]
     wide_topics: frozenset[str]
 
@@ -130,25 +134,32 @@ def describe_input(send: StepInstance) -> InputShape:
 def summarize_sender(
     relations: Relations, sender: str, sent: Channel, channel: Channel
 ) -> Mapping[None, SenderSummary]:
+    sites = list(iter_path_sends(Attempt(relations, sender), sent, channel, True))
+    shapes = frozenset(describe_input(site) for site in sites if is_sent_on(site, channel))
+    tables = collect_accessed_tables(relations, {site.attempt.name for site in sites})
+    return {None: SenderSummary(shapes, tables)}
+
+
+@derive_trace(level=WORK_LEVEL)
+def summarize_other_work(
+    relations: Relations, sender: str, sent: Channel
+) -> Mapping[None, SenderWork]:
+    """Unlike `summarize_sender`, it changes with each new subscriber downstream."""
     source = Attempt(relations, sender)
-    sites, sends = list(iter_path_sends(source, sent, channel, True)), list_sends(source)
-    last_sends = [site for site in sites if is_sent_on(site, channel)]
-    names = {site.attempt.name for site in sites}
-    starts = [site for site in sites if site.attempt is source]
+    starts, sends = source.profile.footprints[sender].sends[sent], list_sends(source)
     others = (
         send
         for send in sends
         if any(
-            send != start and source.flow.can_both_run(start.step, send.step) for start in starts
+            send.step.index != step.index and source.flow.can_both_run(step, send.step)
+            for step in starts
         )
     )
-    summary = SenderSummary(
-        frozenset(map(describe_input, last_sends)),
-        collect_accessed_tables(relations, names),
-        frozenset[Target]().union(*(collect_targets(send, is_relayed=False) for send in others)),
-        frozenset(topic for send in sends for topic in _list_wide_topics(send)),
+    targets = frozenset[Target]().union(
+        *(collect_targets(send, is_relayed=False) for send in others)
     )
-    return {None: summary}
+    wide_topics = frozenset(topic for send in sends for topic in _list_wide_topics(send))
+    return {None: SenderWork(targets, wide_topics)}
 
 
 def _list_wide_topics(send: StepInstance) -> list[str]:

@@ -8,6 +8,7 @@ shape of input.
 from collections.abc import Hashable, Mapping, Set
 from typing import NamedTuple
 
+from retrycheck.analysis.footprints import Channel
 from retrycheck.lints.attempts import (
     Attempt,
     Row,
@@ -36,6 +37,8 @@ from retrycheck.lints.sent_inputs import (
     SenderSummary,
     collect_accessed_tables,
     list_sends,
+    summarize_other_work,
+    summarize_sender,
 )
 from retrycheck.lints.successors import (
     iter_successors,
@@ -46,6 +49,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.relations.index import Relations
 from retrycheck.relations.traced_relations import derive_trace
+from retrycheck.schema.requirements import get_service_name
 
 WorkByLabel = dict[Hashable, list[Work]]
 
@@ -83,16 +87,20 @@ def map_settled_shapes(
 
 
 def can_give_hazard(
-    relations: Relations, search: RowSearch, summary: SenderSummary, failed: Set[str]
+    relations: Relations, search: RowSearch, sender: str, sent: Channel, failed: Set[str]
 ) -> bool:
     """The resend for a settled input can only repeat another send, or replace its provider."""
+    footprint = relations.profiles[get_service_name(search.name)].footprints[search.name]
+    summary = summarize_sender(relations, sender, sent, footprint.input_channel)[None]
     settled = map_settled_shapes(relations, search, summary, failed)
-    resent = frozenset[Target]().union(*(each.targets for each in settled.values()))
-    if len(settled) < len(summary.shapes) or (resent and not summary.wide_topics <= failed):
+    if len(settled) < len(summary.shapes):
         return True
-    has_provider = any(not service for service, _ in summary.targets)
-    return any(
-        (service, name) in summary.targets or (has_provider and not service)
+    if not (resent := frozenset[Target]().union(*(each.targets for each in settled.values()))):
+        return False
+    targets, wide_topics = summarize_other_work(relations, sender, sent)[None]
+    has_provider = any(not service for service, _ in targets)
+    return not wide_topics <= failed or any(
+        (service, name) in targets or (has_provider and not service)
         for service, name in resent
         if name not in failed
     )
@@ -128,8 +136,9 @@ def map_sent_work(
     def is_followed(site: StepInstance) -> bool:
         return end is None or site == send or not is_marked_by(site, end)
 
-    selected = {} if subscribers is None else {send: list(subscribers)}
-    sites = iter_all_sites([send], is_followed, targets, False, list_work_sites, selected)
+    sites = iter_all_sites(
+        [send], is_followed, targets, False, list_work_sites, {send: subscribers}.get
+    )
     return map_work(sites, targets)
 
 

@@ -10,7 +10,7 @@ from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from retrycheck.analysis.footprints import Channel, get_output_channel, is_send
-from retrycheck.lints.attempts import Attempt, StepInstance
+from retrycheck.lints.attempts import Attempt, StepInstance, memoize_by_site
 from retrycheck.lints.relays import is_relay
 from retrycheck.lints.repeated_jobs import list_subscribers
 from retrycheck.lints.repeated_work import (
@@ -38,7 +38,7 @@ class _Summary(NamedTuple):
 
 def collect_targets(site: StepInstance, is_relayed: bool) -> frozenset[Target]:
     """With `is_relayed`, follow only the receivers that pass their input on."""
-    targets = _close_summary(site.attempt.relations, _summarize_sites([site]), is_relayed)
+    targets = _close_summary(site.attempt.relations, _summarize_site(site), is_relayed)
     return frozenset(itertools.filterfalse(is_keyed_target, targets))
 
 
@@ -52,7 +52,7 @@ def collect_common_targets(
 ) -> frozenset[Target]:
     """Return both plain and keyed targets. Leave out those whose names are in `failed`."""
     relations = first.attempt.relations
-    own, other = _summarize_sites([first]), _summarize_sites([second])
+    own, other = _summarize_site(first), _summarize_site(second)
     # A query reads only the intersections, which most new subscribers leave equal.
     common = {*own.targets & other.targets}
     for targets, outputs in ((own.targets, other.outputs), (other.targets, own.outputs)):
@@ -72,6 +72,11 @@ def list_working_subscribers(
         return sorted(name for name, each in reached.items() if not each.isdisjoint(targets))
     subscribers = _group_by_target(relations, topic, is_relayed)
     return sorted({name for target in targets for name in subscribers.get(target, ())})
+
+
+@memoize_by_site
+def _summarize_site(site: StepInstance) -> _Summary:
+    return _summarize_sites([site])
 
 
 def _summarize_sites(sites: list[StepInstance]) -> _Summary:
