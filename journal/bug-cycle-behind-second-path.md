@@ -2,7 +2,7 @@
 
 **Found by** a comparison of two searches for `message-cycle` on 2,500 random models, during [the work on the growth of the lints](growth-of-the-lints.md).
 
-**How it showed.** Nine of 4,727 forwarders had no hazard, although a run of their conditions on concrete messages returns to them without end. Each of those models had the hazard for another forwarder.
+**How it showed.** Beside 4,718 forwarders with the hazard, nine had none, although a run of their conditions on concrete messages returns to them without end. Each of those models had the hazard for another forwarder.
 
 **Cause.** The search kept the conditions of only the first path to each message. A later path with weaker conditions was dropped, although only it could continue.
 

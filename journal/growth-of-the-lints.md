@@ -25,17 +25,17 @@ Each gain is that of the lint itself. "At 60" is a model of one shape with 60 op
 
 | Lint | Was | Is | Gain |
 |---|---|---|---|
-| `remote-mark` | all routes upstream, for each pair of inserts into an inbox | the forks upstream of a flow, shared and named by ordinals | tangled: 16.5 cold to about 3; an edit 3.9 to 0.05 |
-| `message-cycle` | a search of all topics for each forwarder, with a state for each literal | one search of a component for each message, reduced to what conditions read | 40 forwarders: 1.0 to under 0.1; an edit of a literal repeats no query |
+| `remote-mark` | all routes upstream, for each pair of inserts into an inbox | the forks upstream of a flow, shared and named by ordinals | tangled: a mean edit 3.9 to under 0.1, and the whole cold plan 168 to 141 |
+| `message-cycle` | a search of all topics for each forwarder, with a state for each literal | one search of a component for each message, reduced to what conditions read | 40 forwarders: 1.0 to under 0.25; an edit of a literal repeats no query |
 | `stale-projection` | an invocation of each subscriber for each publisher | two services for each form of store | an edit of a subscriber repeats no publisher |
 | `sibling-payment`, and the shared failures of `double-route` | each subscriber traced each sibling | records of each subscriber's work, traced again only for the pair that is next | independent: 43 to 6, with the forms' reuse. Shared failures at 60: 21.6 to 0.4 |
 | `double-route` | all subscribers that call a common provider | only those with equal literals in the key | at 60: 1.3 to under 0.03. Most work of a query 29,000 to 5,700, by reading a topic at once |
-| `resend`, senders of a swept row | all subscribers for each sender, and the successors for each path through relays | one decision for each shape of input, and a derived relation for each sender that is left | a company of 84 services with sweepers: 127 to 2.1, without a limit on work |
+| `resend`, senders of a swept row | all subscribers for each sender, and the successors for each path through relays | one decision for each shape of input, and a derived relation for each sender that is left | a fifth of the independent company, with sweepers added: 127 to 2.1, without a limit on work |
 | `resend`, to the same topic | all subscribers twice | those without a permanent key | at 60: 0.8 to under 0.03 |
 | `remote-read` and the others with contenders | each caller of a writer | two of each class of accesses | at 60: 0.24 to under 0.03 |
 | `late-transition` | the conflicts of all peers, for each send | a summary of each peer's conflicts | 60 operations on one table: 3.0 to 0.2 |
-| `shared-amount` | a walk for each set of literals | only literals that a condition downstream reads | independent: 121,000 derived entries to about 4,000; 10.8 to under 1 |
-| `early-call`, `late-copy`, `lagging-read`, `provider-reply`, `late-input`, the reactions to a row | the steps of all callers, senders or subscribers | a summary first | independent: `lagging-read` 2.9 to under 0.5 |
+| `shared-amount` | a walk for each set of literals | only literals that a condition downstream reads | a fifth of the independent queries: 29,000 derived entries to 1,700; 2.6 to about 0.3 |
+| `early-call`, `late-copy`, `lagging-read`, `provider-reply`, `late-input`, the reactions to a row | the steps of all callers, senders or subscribers | a summary first | independent: `lagging-read` 2.9 to under 0.6 |
 | Value flow | flows without a source; each publisher's service for each flow | neither | independent: 174,000 derived entries to 48,000; 23 to 16 |
 | Value flow | the routes of each field of each send | only those of the key, if a literal isolates the send | independent: 45,000 edges to 9,500; 16 to 3.7 |
 

@@ -1,6 +1,5 @@
 """The work of the lints follows the size of a model, and that of an edit follows the edit."""
 
-import contextlib
 import copy
 import json
 import math
@@ -12,11 +11,12 @@ from retrycheck.lints import queries
 from retrycheck.model.loader import ModelLoader
 from retrycheck.planner import forked_queries
 from retrycheck.planner.planner import Planner
-from retrycheck.relations import views, work_limit
+from retrycheck.relations import views
 from retrycheck.relations.index import ModelIndex
 from retrycheck.schema.options import RunOptions
 from tests.support import growing_models
 from tests.support.models import load_document
+from tests.support.work_counts import record_work_counts
 
 SIZES = (16, 48)
 SHAPES = [
@@ -36,18 +36,8 @@ SHAPES = [
 @pytest.fixture
 def work_counts(monkeypatch):
     """The work of each query and of each derived relation."""
-    counts = []
-
-    @contextlib.contextmanager
-    def record_work():
-        with work_limit.limit_work() as counter:
-            yield counter
-        counts.append(counter.count)
-
     monkeypatch.setattr(forked_queries, "MIN_FORKED_SECONDS", math.inf)
-    monkeypatch.setattr(queries, "limit_work", record_work)
-    monkeypatch.setattr(views, "limit_work", record_work)
-    return counts
+    return record_work_counts(monkeypatch, queries, views)
 
 
 def add_log_step(document):

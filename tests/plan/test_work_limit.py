@@ -1,6 +1,5 @@
 """The planner's limit on work gives unknown, and depends on the model alone."""
 
-import contextlib
 import math
 
 import pytest
@@ -15,6 +14,7 @@ from retrycheck.schema.options import RunOptions
 from tests.support.models import REPOSITORY_ROOT, load_document
 from tests.support.random_routes import generate_forwarding_model
 from tests.support.runs import get_obligations, run_model
+from tests.support.work_counts import record_work_counts
 
 
 @pytest.fixture(autouse=True)
@@ -25,16 +25,7 @@ def run_queries_in_process(monkeypatch):
 @pytest.fixture
 def work_counts(monkeypatch):
     """The work of each query of a lint, in the order in which they ran."""
-    counts = []
-
-    @contextlib.contextmanager
-    def record_work():
-        with work_limit.limit_work() as counter:
-            yield counter
-        counts.append(counter.count)
-
-    monkeypatch.setattr(queries, "limit_work", record_work)
-    return counts
+    return record_work_counts(monkeypatch, queries)
 
 
 def test_analysis_that_reaches_the_limit_makes_its_operation_unknown(monkeypatch):
