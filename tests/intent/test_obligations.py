@@ -256,10 +256,10 @@ def test_warm_pipeline_gives_the_report_of_a_new_one(uses_snapshots):
 
 
 def test_edit_decides_only_the_obligations_that_it_reaches(monkeypatch):
-    decided, decide_goal = [], planner._decide_goal
+    decided, decide_goal = [], planner.decide_goal
     monkeypatch.setattr(
         planner,
-        "_decide_goal",
+        "decide_goal",
         lambda view, goal: decided.append(goal.id) or decide_goal(view, goal),
     )
     loader, pipeline = ModelLoader(), Pipeline()

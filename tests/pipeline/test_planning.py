@@ -3,9 +3,12 @@
 import asyncio
 import time
 from collections import Counter
+from unittest import mock
 
 import pytest
 
+from benchmarks.company import generate_company
+from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline import planning, resolver
 from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.memory_cache import MemoryCache
@@ -14,6 +17,8 @@ from retrycheck.planner import planner
 from retrycheck.relations.index import ModelIndex
 from retrycheck.report.reading import decode_report
 from retrycheck.schema.options import RunOptions
+from retrycheck.schema.values import compute_digest
+from tests.support.drawn_results import DrawingExecutor
 from tests.support.models import load_document
 from tests.support.random_routes import generate_forwarding_model
 from tests.support.runs import InlineExecutor, render_model
@@ -104,6 +109,29 @@ def test_first_plan_starts_checks_before_its_collisions_and_resumes_those(monkey
     assert len(counts) > 3
     assert set(counts.values()) == {1}
     assert relations.identity_collisions == ModelIndex(model).relations.identity_collisions != {}
+
+
+def test_first_plan_starts_flows_and_premises_before_it_awaits_a_lint(monkeypatch):
+    loaded = ModelLoader().load(generate_company(seed=3, scale=0.04, has_flows=True).files)
+
+    def run_company():
+        executor, early_tasks, plan_service = DrawingExecutor(0), [], planner.Planner._plan_service
+
+        def record_tasks(*arguments):
+            early_tasks.append(executor.tasks.copy())
+            return plan_service(*arguments)
+
+        with mock.patch.object(planner.Planner, "_plan_service", record_tasks):
+            report = asyncio.run(Pipeline().run(loaded, RunOptions(), MemoryCache(), executor))
+        return report, early_tasks[0], sorted(map(compute_digest, executor.tasks))
+
+    monkeypatch.setattr(planning, "_STEP_SECONDS", 0)
+    monkeypatch.setattr(planner, "EARLY_BATCH_SIZE", 10**6)
+    expected_report, no_tasks, expected_digests = run_company()
+    monkeypatch.setattr(planner, "EARLY_BATCH_SIZE", 50)
+    report, early_tasks, digests = run_company()
+    assert (report, digests, no_tasks) == (expected_report, expected_digests, [])
+    assert {"invariants", "keeps_identity"} <= {task.slice.goal.property for task in early_tasks}
 
 
 def test_unplanned_report_has_the_counterexamples_of_its_first_checks(analyzed_names, monkeypatch):

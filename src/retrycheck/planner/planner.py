@@ -6,9 +6,9 @@ produces new keys, and the cost of planning a run is proportional to what its ed
 
 import contextlib
 import itertools
-from collections.abc import Collection, Generator, Hashable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Generator, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -81,8 +81,8 @@ _RECENT_PLAN_COUNT = 4
 _MAX_DRAFT_COUNT = 4
 # The checks of a large run start in batches of this size, while its other services are planned.
 EARLY_BATCH_SIZE = 256
-# So many batches keep the workers busy while a first plan writes the forms of its model.
-_EARLY_BATCH_COUNT = 3
+# The checks of so many steps keep the workers busy while a first plan writes its forms.
+_EARLY_STEP_COUNT = 5
 
 
 class ServicePlan:
@@ -246,7 +246,23 @@ class RunPlan:
         return [get_service_name(channel.name)]
 
 
-_Step = RunPlan | ServicePlan | list[ServicePlan] | None
+class DraftPlan(NamedTuple):
+    """`plan` has no hazards and no collisions. A look-up of a service builds its draft."""
+
+    plan: RunPlan
+    has_all_services: bool
+
+
+class _Drafts(dict[str, ServicePlan]):
+    def __init__(self, build_draft: Callable[[str], ServicePlan]) -> None:
+        self._build_draft = build_draft
+
+    def __missing__(self, name: str) -> ServicePlan:
+        self[name] = draft = self._build_draft(name)
+        return draft
+
+
+_Step = RunPlan | DraftPlan | ServicePlan | list[ServicePlan] | None
 PlanningSteps = Generator[_Step, None, None]
 # The context of a service without its hazards, and the reads from which it was built.
 _Draft = tuple[ServiceContext, set[Subject]]
@@ -300,9 +316,7 @@ class Planner:
         if parent is None:
             # Its lints run in forks, while this process starts the checks and finds the collisions.
             early_drafts = self._iter_early_drafts(index, options)
-            yield from self._advance_index(
-                index, itertools.islice(early_drafts, _EARLY_BATCH_COUNT)
-            )
+            yield from self._advance_index(index, itertools.islice(early_drafts, _EARLY_STEP_COUNT))
             changes = set[Subject]()
             derived = DerivedRelations(_hide_collisions(index.relations), None, changes)
             parent = RunPlan(index, options, derived)
@@ -414,13 +428,19 @@ class Planner:
             self._unfinished_index = index
             raise
 
-    def _iter_early_drafts(
-        self, index: ModelIndex, options: RunOptions
-    ) -> Iterator[list[ServicePlan]]:
+    def _iter_early_drafts(self, index: ModelIndex, options: RunOptions) -> Iterator[_Step]:
         """No task depends on a collision or a hazard, so a first plan starts its checks at once."""
-        plan = RunPlan(index, options, DerivedRelations(index.relations, None, set()))
-        for names in _iter_service_batches(index):
-            yield [self._get_service_plan(plan, n, _build_draft(plan, n)[0], ()) for n in names]
+        drafts = _Drafts(
+            lambda name: self._get_service_plan(plan, name, _build_draft(plan, name)[0], ())
+        )
+        plan = RunPlan(index, options, DerivedRelations(index.relations, None, set()), drafts)
+        for position, names in enumerate(batches := list(_iter_service_batches(index))):
+            yield [drafts[name] for name in names]
+            if position == 0:
+                yield DraftPlan(plan, has_all_services=False)
+        if batches:
+            yield [drafts[name] for name in index.profiles if name not in drafts]
+            yield DraftPlan(plan, has_all_services=True)
 
     def _plan_service(
         self, plan: RunPlan, name: str, draft: _Draft, derivation: Derivation
@@ -507,8 +527,9 @@ def _iter_service_batches(index: ModelIndex) -> Iterator[list[str]]:
 
 
 def _count_steps(profile: ServiceProfile) -> int:
-    """Return the number of steps of the longest operation."""
-    return max((len(footprint.steps) for footprint in profile.footprints.values()), default=0)
+    """Return the number of steps of the longest operation, or of all pollers, which form a saga."""
+    counts = {name: len(footprint.steps) for name, footprint in profile.footprints.items()}
+    return max((*counts.values(), sum(map(counts.__getitem__, profile.pollers))))
 
 
 def _begin_lints(

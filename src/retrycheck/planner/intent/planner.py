@@ -70,7 +70,7 @@ class IntentPlanner:
                 versions.insert(0, versions.pop(index))
                 return decision
         view = RunView(plan, self._steps, self._members)
-        decision = _Decision(_decide_goal(view, goal), view.reads)
+        decision = _Decision(decide_goal(view, goal), view.reads)
         versions.insert(0, (decision, self._map_read_plans(plan, view.reads)))
         del versions[_MAX_VERSION_COUNT:]
         return decision
@@ -134,7 +134,7 @@ def iter_goals(model: Model, options: RunOptions) -> Iterator[IntentGoal]:
     return (goal for goal in goals if is_selected(goal.id, options.select))
 
 
-def _decide_goal(view: RunView, goal: IntentGoal) -> IntentVerdict | None:
+def decide_goal(view: RunView, goal: IntentGoal) -> IntentVerdict | None:
     if goal.flow is None and not goal.key:
         return ask_for_declaration(view, goal)
     verdict = decide_once_per(view, goal) if goal.flow is None else decide_flow(view, goal)
