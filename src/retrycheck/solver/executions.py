@@ -23,7 +23,7 @@ can also follow one.
 Attempts that do not start follow all others, in the order of their numbers.
 """
 
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from functools import cached_property
 from itertools import combinations, pairwise, permutations
 
@@ -32,7 +32,7 @@ from retrycheck.semantics.execution.runtime import Ordering
 from retrycheck.semantics.execution.state import FAILURE_LIMIT
 from retrycheck.solver.activities import Activity, Effect
 from retrycheck.solver.attempts import Attempt, ExecutionEncoding
-from retrycheck.solver.choices import FreeChooser, Mode
+from retrycheck.solver.choices import Choice, FreeChooser, Mode
 from retrycheck.solver.compensations import is_reset_between
 from retrycheck.solver.late_calls import add_late_calls
 from retrycheck.solver.problems import Problem
@@ -108,6 +108,8 @@ class Executions(ExecutionEncoding):
         self.drops: list[list[Event]] = [[] for _ in inputs]
         self.stale_events: dict[AttemptRun, Event] = {}
         self.deadlock: Event | None = None
+        # The memo of `strategies.list_copied_choices`.
+        self.copied_choices: dict[Hashable, list[Choice]] = {}
         self.end_of_faults = self.add_marker(0, 1)
         self.final = self.add_marker(0, _LAST_PHASE)
 

@@ -78,6 +78,14 @@ def list_copied_choices(
     executions: Executions, index: int, source: Source, site: Site
 ) -> list[Choice]:
     """Return the choices of `executions` that `site` copies: the first that is used."""
+    if (key := (index, source, site)) not in executions.copied_choices:
+        executions.copied_choices[key] = _build_copied_choices(executions, *key)
+    return executions.copied_choices[key]
+
+
+def _build_copied_choices(
+    executions: Executions, index: int, source: Source, site: Site
+) -> list[Choice]:
     terms, activities = executions.terms, executions.by_input[index]
     rounds = range(executions.problem.slice.bounds.retries, -1, -1)
     is_fault, is_outcome = site.kind in _FAULT_KINDS, site.kind == OUTCOME_MEMBER
@@ -244,6 +252,6 @@ def list_source_terms(executions: Executions) -> list[Term]:
             site for activity in activities for site in activity.attempt.choices
         ):
             copied = list_copied_choices(executions, index, Source("worker", True), site)
-            copied += _list_reconciled_faults(executions, index, site)
+            copied = copied + _list_reconciled_faults(executions, index, site)
             roots += [term for choice in copied for term in choice[:2] if isinstance(term, int)]
     return roots
