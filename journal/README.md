@@ -31,6 +31,7 @@ beside an entry holds its experiment or its losing design.
 - [Checking a construct also as it would be written out](written-forms.md)
 - [A subscriber that only forwards its message hid most lints](forwarded-callees.md)
 - [A filter, a hand-written outbox or a tenant hid faults](common-designs.md)
+- [A count that faults reach got too few roots](bug-setup-that-needs-faults.md)
 - [What the further forms of a model cost](cost-of-the-forms.md)
 
 ## The language

@@ -239,10 +239,11 @@ class _ListFinder:
                 raise LowBoundsError(_describe_bound(subject, count, "inputs"))
             return
         total = _add_sources(*[setup] * count)
+        # The search can have reached the count with `setup` only by its faults.
+        self._add_list(self._optional, total, fault_bound)
         if total in self._covered:
             yield total, 0
         else:
-            self._add_list(self._optional, total, 0)
             witness = join_conditions(_create_implication(site, *need) for need in needs)
             candidates = [
                 s for s in _list_parts(total, (setup,)) if len(s) >= len(setup) + count - 1
