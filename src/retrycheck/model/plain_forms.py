@@ -145,11 +145,16 @@ class _PlainFormBuilder:
         return (*steps[:index], replace(steps[index], on_error=handler))
 
     def _is_removed(self, branch: If) -> bool:
-        """The branch of an activity tests the existence of its history."""
+        """The branch of an activity tests the existence of its history.
+
+        In the model of two releases, it can test a history of each.
+        """
         test = branch.condition.operand if isinstance(branch.condition, Unary) else None
         if isinstance(test, Exists):
             return test.binding in self._removed_bindings
-        return "index" in self._roles.values()
+        tested = {n.binding for n in iter_nodes([branch.condition]) if isinstance(n, Exists)}
+        is_activity = bool(tested) and tested <= self._removed_bindings
+        return is_activity or "index" in self._roles.values()
 
     def _convert_step(self, step: Step) -> Step:
         if isinstance(step, Let):
