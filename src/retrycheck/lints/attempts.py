@@ -50,6 +50,7 @@ from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
 
 _T = TypeVar("_T")
+_Statement = Read | Write
 _Handoff = Insert | Update | Publish | Call
 
 
@@ -97,7 +98,7 @@ class StepInstance(NamedTuple):
         return _map_values(self)
 
     def get_row(self) -> Row:
-        assert isinstance(self.step, Read | Write)
+        assert isinstance(self.step, _Statement)
         service = self.attempt.profile.service.name
         return Row(service, self.step.table, self.resolve_values(self.step.key))
 
@@ -464,6 +465,8 @@ def iter_reached_sites(
     for site in pending:
         yield site
         if not isinstance(step := site.step, _Handoff) or not is_followed(site):
+            continue
+        if type(step) is Call and not step.calls_operation:
             continue
         if is_send(step):
             values = site.map_values().values()

@@ -255,8 +255,11 @@ def _map_subjects(
 
 def _describe_call(relations: Relations, call: _ExternalCall) -> _CallForm:
     outcomes = relations.externals[call.step.target].outcomes
-    is_failing = any(isinstance(step, Fail) for step in call.flow.steps)
-    awaited = (o for o in outcomes if is_failing and Fail in map(type, call.list_reactions(o)))
+    flow = call.flow
+    failures = {
+        s.index for s in flow.steps if isinstance(s, Fail) and flow.depends_on(s, call.step)
+    }
+    awaited = (each for each in outcomes if failures and failures & call.follow_outcome(each))
     return _CallForm(
         frozenset(call.collect_literals()), frozenset(call.step.values), frozenset(awaited)
     )

@@ -5,7 +5,8 @@ call has sent the key of its row. The publishers of its topic do not matter: one
 forward the webhook, and does not show that the topic has no other.
 """
 
-from collections.abc import Container, Iterator, Mapping
+import functools
+from collections.abc import Callable, Container, Iterator, Mapping
 from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import Cell, can_overlap, get_assignments
@@ -47,13 +48,24 @@ def iter_provider_replies(chains: Chains, profile: ServiceProfile, name: str) ->
         for writer, _ in profile.table_writers.get(table, ())
         if profile.service.operations[writer].topic
     }
-    for charge, cell in _iter_charges(chains, name, tables) if webhooks else ():
-        writes = [
-            write
-            for writer in list_writers(profile, cell.table)
-            for write in chains.list_writes(writer)
-            if can_overlap(write.cell, cell)
-        ]
+
+    @functools.cache
+    def list_cell_writes(cell: Cell) -> list[InvocationWrite]:
+        writes = (w for each in list_writers(profile, cell.table) for w in chains.list_writes(each))
+        return [write for write in writes if can_overlap(write.cell, cell)]
+
+    def can_have_reply(step: Step, cell: Cell) -> bool:
+        """It needs no trace of `step`, which costs an invocation of each subscriber."""
+        first, writes = chains.get_first_invocation(name), list_cell_writes(cell)
+        return any(
+            bool(write.is_increment and cell.column)
+            or _ends_state(first, step, cell, write, writes)
+            for write in writes
+            if write.invocation.name in webhooks
+        )
+
+    for charge, cell in _iter_charges(chains, name, tables, can_have_reply) if webhooks else ():
+        writes = list_cell_writes(cell)
         replies = (write for write in writes if write.invocation.name in webhooks)
         reply = next((write for write in replies if _is_reply(charge, cell, write, writes)), None)
         if reply and (contender := _find_contender(chains, profile, charge, cell)):
@@ -68,7 +80,10 @@ def iter_provider_replies(chains: Chains, profile: ServiceProfile, name: str) ->
 
 
 def _iter_charges(
-    chains: Chains, name: str, tables: Container[str]
+    chains: Chains,
+    name: str,
+    tables: Container[str],
+    is_selected: Callable[[Step, Cell], bool] = lambda *_: True,
 ) -> Iterator[tuple[_Charge, Cell]]:
     """Yield each call that names the row of a cell of `tables`, after a test and no claim of it."""
     first = chains.get_first_invocation(name)
@@ -80,6 +95,7 @@ def _iter_charges(
                 cell.table.partition(".")[2] in tables
                 and fields
                 and not any(set(claim.key) <= set(cell.key) for claim in first.collect_claims(step))
+                and is_selected(step, cell)
             ):
                 for invocation, call in iter_external_calls(chains, first, step):
                     if fields <= invocation.collect_origins(get_expressions(call)):
@@ -216,6 +232,12 @@ def _is_reply(
             for v in call.values.values()
         )
         return (is_sibling and not write.has_test(write.cell)) or (bool(fields) and has_value)
+    return _ends_state(first, step, cell, write, writes)
+
+
+def _ends_state(
+    first: Invocation, step: Step, cell: Cell, write: InvocationWrite, writes: list[InvocationWrite]
+) -> bool:
     condition = first.get_condition(step)
     return write.value is not None and all(
         each.value is not None and condition.can_fail_after(cell, each.value) for each in writes

@@ -10,7 +10,7 @@ from retrycheck.lints.payments import is_payment
 from retrycheck.lints.repeated_work import Work, collect_keys, iter_repeats, list_marks, map_work
 from retrycheck.lints.resends import iter_repeat_hazards
 from retrycheck.model.expressions import InputField
-from retrycheck.model.steps import Call, Write
+from retrycheck.model.steps import Call, Write, get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.slices.values import Hazard
@@ -35,7 +35,8 @@ def iter_repeated_credits(
     originals = map_work(_list_writes(attempt))
     if not any(is_payment(work) for group in originals.values() for work in group):
         return
-    for other in peers:
+    tables = {get_step_target(work.site.step) for group in originals.values() for work in group}
+    for other in (name for name in peers if profile.footprints[name].written_tables & tables):
         peer = Attempt(relations, other, _map_meeting_fields(attempt, Attempt(relations, other)))
         for repeat in iter_repeats(originals, map_work(_list_writes(peer)), _reports_same_payment):
             keys = collect_keys(repeat.first.site) & collect_keys(repeat.second.site)
@@ -54,8 +55,8 @@ def _list_writes(attempt: Attempt) -> list[StepInstance]:
 def _map_meeting_fields(own: Attempt, peer: Attempt) -> dict[str, TracedValue]:
     """Map each field of `peer` that names a row to the field by which `own` names that row."""
     fields: dict[str, TracedValue] = {}
-    for first, second in product(_list_writes(own), _list_writes(peer)):
-        own_row, row = first.get_row(), second.get_row()
+    rows = ([site.get_row() for site in _list_writes(attempt)] for attempt in (own, peer))
+    for own_row, row in product(*rows):
         for value, part in zip(own_row.key, row.key, strict=True) if own_row[:2] == row[:2] else ():
             if isinstance(value, InputField) and isinstance(part, InputField):
                 types = (

@@ -192,11 +192,19 @@ def iter_repeats(
 
     It skips the targets that its caller has added to `failed`, as each has only one hazard.
     """
+
+    def classify_work(work: Work) -> str:
+        site = work.site
+        return _format_key_literals(site.attempt.flow, site.step) if is_same is is_same_work else ""
+
     for label, group in repeats.items():
+        candidates = defaultdict[str, list[Work]](list)
+        for original in originals.get(label, ()):
+            candidates[classify_work(original)].append(original)
         for repeat in (work for work in group if get_step_target(work.site.step) not in failed):
             pairs = [
                 Repeat(original, repeat, _collect_shared_keys(original.site, repeat.site))
-                for original in originals.get(label, ())
+                for original in candidates.get(classify_work(repeat), ())
                 if is_same(original, repeat)
             ]
             yield from [pair for pair in pairs if pair.shared_keys] or pairs
@@ -284,12 +292,15 @@ def _iter_keys(site: StepInstance, is_receiver: bool) -> Iterator[StoredKey]:
 def list_marks(flow: DataFlow, work: Step) -> list[Write]:
     return [
         step
-        for step in flow.steps
-        if isinstance(step, Write)
-        and Fresh not in map(type, flow.iter_nodes(step.key))
-        and is_guarded_by(flow, work, step.table)
-        and _is_mark(flow, step, work)
+        for step in _list_keyed_writes(flow, flow.steps[0])
+        if is_guarded_by(flow, work, step.table) and _is_mark(flow, step, work)
     ]
+
+
+@memoize_by_step
+def _list_keyed_writes(flow: DataFlow, _: Step) -> list[Write]:
+    writes = (step for step in flow.steps if isinstance(step, Write))
+    return [step for step in writes if Fresh not in map(type, flow.iter_nodes(step.key))]
 
 
 def _is_mark(flow: DataFlow, write: Write, work: Step) -> bool:
@@ -299,23 +310,16 @@ def _is_mark(flow: DataFlow, write: Write, work: Step) -> bool:
     """
     if not (assignments := get_assignments(write)):
         return True
-    row = write.table, write.key
-    tests: list[Step] = [
-        step
-        for step in flow.steps
-        if isinstance(step, Read | Write) and (step.table, step.key) == row
-    ]
     literals: KnownValues = {
         RowColumn(name): v.value for name, v in assignments.items() if isinstance(v, Constant)
     }
-    where = work.where if isinstance(work, Write) and work in tests else None
+    is_on_row = isinstance(work, Write) and (work.table, work.key) == (write.table, write.key)
+    where = work.where if isinstance(work, Write) and is_on_row else None
     if (where and decide_condition(flow, where, literals) is False) or (
-        work.index not in collect_reached_steps(flow, bind_marked_row(flow, tests, write))
+        work.index not in _collect_marked_steps(flow, write)
     ):
         return True
-    for test in (n for n in flow.iter_nodes(list_guards(flow, work)) if isinstance(n, Binary)):
-        sides = [flow.resolve_binding(side) for side in (test.left, test.right)]
-        equals_field = test.operator in ("==", "!=") and bool(flow.collect_fields(sides))
+    for sides, equals_field in _list_comparisons(flow, work):
         for column, value in assignments.items():
             is_tested = any(is_column(side, column) for side in sides)
             if (
@@ -325,6 +329,26 @@ def _is_mark(flow: DataFlow, write: Write, work: Step) -> bool:
             ):
                 return True
     return False
+
+
+@memoize_by_step
+def _collect_marked_steps(flow: DataFlow, write: Step) -> set[int]:
+    """Return the steps that an attempt can reach once `write` is in its row."""
+    assert isinstance(write, Write)
+    statements = (step for step in flow.steps if isinstance(step, Read | Write))
+    tests: list[Step] = [s for s in statements if (s.table, s.key) == (write.table, write.key)]
+    return collect_reached_steps(flow, bind_marked_row(flow, tests, write))
+
+
+@memoize_by_step
+def _list_comparisons(flow: DataFlow, work: Step) -> list[tuple[list[Expression], bool]]:
+    """Return the sides of each operator in the guards of `work`, and whether it equates a field."""
+    return [
+        (sides, test.operator in ("==", "!=") and bool(flow.collect_fields(sides)))
+        for test in flow.iter_nodes(list_guards(flow, work))
+        if isinstance(test, Binary)
+        for sides in [[flow.resolve_binding(side) for side in (test.left, test.right)]]
+    ]
 
 
 @memoize_by_site

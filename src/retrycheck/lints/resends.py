@@ -53,6 +53,7 @@ from retrycheck.lints.fan_out import (
 )
 from retrycheck.lints.payments import iter_provider_switches
 from retrycheck.lints.relays import get_outcomes
+from retrycheck.lints.repeated_jobs import list_subscribers
 from retrycheck.lints.repeated_work import (
     Repeat,
     Work,
@@ -69,7 +70,7 @@ from retrycheck.lints.repeated_work import (
     record_failures,
     settle_repeat,
 )
-from retrycheck.lints.return_paths import ANY_FIELD, map_field_sources
+from retrycheck.lints.return_paths import ANY_FIELD, list_leading_subscribers, map_field_sources
 from retrycheck.lints.sent_inputs import (
     InputShape,
     describe_input,
@@ -508,7 +509,16 @@ def _collect_receivers(sites: list[StepInstance], names: set[str]) -> set[str]:
         channel = get_output_channel(site.step)
         return channel in ends or any(channel in source for source in sources)
 
-    return names.intersection(s.attempt.name for s in iter_all_sites(starts, can_reach_names))
+    def select_subscribers(publish: StepInstance) -> list[str] | None:
+        if is_wide:
+            return None
+        topic = get_step_target(publish.step)
+        selected = names | list_leading_subscribers(relations, topic, frozenset(ends))[None]
+        return [name for name in list_subscribers(relations, topic) if name in selected]
+
+    is_wide = any(can_reach_names(s) and can_fan_out(s, is_relayed=False) for s in starts)
+    sites = list(iter_all_sites(starts, can_reach_names, select_subscribers=select_subscribers))
+    return names.intersection(site.attempt.name for site in sites)
 
 
 def iter_repeat_hazards(
