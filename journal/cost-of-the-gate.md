@@ -65,4 +65,6 @@ A planner now keeps the report of a finished base, and the model of both release
 - Planning dominates. An edit of the busiest tangled topic takes 30 to plan, 4.3 to report, 1.9 to evaluate and 0.2 to compare.
 - A rollout with an issue plans the model of both releases, which costs about as much as the edit.
 - The sets of blockers are rebuilt for the whole company, which takes 0.07 to 0.1 of each tangled edit.
-- From an empty cache, the checks of flows and intents are requested only after the whole plan. Services are ordered by their steps, so sagas do not start first.
+- From an empty cache, services are ordered by their longest operation, so sagas do not start first.
+- After the deadline of a first run, the evaluation and the report take 4.3 in the planner and 7 in its forks for the company with flows, and 3.8 and 15 for the independent one. These two used drawn results, of which 1,077 and 320 never came.
+  A provisional report during the wait could shorten that, and was not built: it would hold up the results of checks for seconds.
