@@ -7,6 +7,6 @@
 - **Fix.** The time is stored as it was sent. The last commit's time is ignored only if it is more than a day ahead of the store's clock, and the new one's is not.
   A commit of the same second is refused unless it shows the last one as an ancestor.
   Capping at the store's clock was rejected: it only moves the fault to that clock, which on SQLite is the server's.
-- **What remains.** A publication without a commit is accepted. It makes no claim about its order, so nothing can refute one.
+- **What remains.** A publication without a commit makes no claim about its order. [Only its files](bug-replaced-files-without-a-commit.md) can show that it is an earlier one.
 - **Cost.** After a commit whose clock was ahead by under a day, a shallow clone that lacks it as an ancestor is refused until that time.
 - **Test.** `tests/service/test_publication_order.py`

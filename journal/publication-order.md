@@ -27,7 +27,7 @@ The first plan kept the commit in the component's row. A removal deletes that ro
 The released jobs send `--label commit=SHA`. The server takes that label as the commit of an earlier client, and finds the commits of publications from before the
 upgrade through the labels of their runs. So the released jobs and clients are protected against a repeated job without any change.
 
-A publication without any commit is accepted, and does not count as a later one. The stricter rule would refuse `git checkout .` followed by `publish` on a laptop.
+A publication without any commit is accepted [unless a commit has replaced its files](bug-replaced-files-without-a-commit.md), and does not count as a later one. The stricter rule would refuse `git checkout .` followed by `publish` on a laptop.
 
 The refusal is 422, since clients read 409 as missing content. `publish` exits 2, because 0 promises that the files are in the head.
 

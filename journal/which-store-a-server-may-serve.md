@@ -63,7 +63,7 @@ A second independent test, by a model, found eleven faults in the first two vers
 - A PostgreSQL that silently stops waiting for its standby reports the same settings as one that waits. To assume the worst would need an operator after each failover that kills a server.
 - A server of 0.1.0 that starts after a policy was set ignores it, and the first build ignores the scopes of tokens. `set-policy` refuses while one runs, but no row changes what their code reads.
 - A run that two tables lose together leaves no trace in the store. Only a comparison with every log finds it, which a request cannot wait for.
-- After `accept-loss`, a returning log cannot add its publications: later ones were decided against a head without them.
+- After `accept-loss`, a returning log cannot restore its heads: later publications were decided without them. Its publications are [replayed](bug-returning-log-lacked-publications.md) instead.
 - Once a backup has let the servers delete their segments, the store and that backup are the only two copies. To keep a third would make each log as large as the store.
 
 ## Cost

@@ -209,7 +209,7 @@ def test_returning_log_replaces_no_head_of_a_project_that_was_lost_entirely(site
     first, second = site.start_servers("a", "b")
     token, path = site.create_token("publisher", "--scope=publish:*/*"), site.write_backup()
     for _ in range(3):
-        Project(Api(second.url, token), "shop").publish("billing", create_model())
+        Project(Api(second.url, token), "shop").publish("orders", create_model())
     site.kill_servers("a", "b")
     site.replace_store(path)
     site.delete_log("a")

@@ -50,6 +50,26 @@ def test_publication_without_a_commit_keeps_the_order(project):
     assert [publish_commit(project, "a", 1), publish_commit(project, "b", 2)] == [STALE, None]
 
 
+@pytest.mark.parametrize(
+    "text", [f"{TOPIC} # b", None, "service: {}"], ids=["change", "removal", "pending"]
+)
+def test_earlier_files_without_a_commit_do_not_replace_the_head(project, text):
+    publish_commit(project, "a", 1)
+    project.publish("orders", text, revision={"commit": "b", "committed_at": 2})
+    status = project.get_status()
+    reply = project.publish("orders", f"{TOPIC} # a")
+    assert reply["code"] == STALE
+    assert "b replaced these files, which were version 1" in reply["message"]
+    assert project.get_status() == status
+    assert project.publish("orders", f"{TOPIC} # a", allow_older=True)["version"] == 3
+
+
+def test_files_without_a_commit_are_accepted_unless_a_commit_has_replaced_them(project):
+    assert [publish_commit(project, "a", 1), publish_commit(project, "b", 2)] == [None, None]
+    replies = [project.publish("orders", f"{TOPIC} # {text}") for text in "bcbca"]
+    assert [reply.get("code") for reply in replies] == [None, None, None, None, STALE]
+
+
 @pytest.mark.parametrize("text", [None, "service: {}"], ids=["removal", "pending"])
 def test_earlier_commit_replaces_no_removal_or_pending_change(project, text):
     publish_commit(project, "a", 1)
@@ -98,6 +118,7 @@ def test_publications_of_an_earlier_release_are_ordered_by_their_labels(cluster,
     publish_commit(project, "b")
     with contextlib.closing(Store(cluster.store_url)) as store:
         store.query("UPDATE publications SET commit_id = NULL WHERE project = ?", project.name)
+    assert project.publish("orders", f"{TOPIC} # a")["code"] == STALE
     assert [publish_commit(project, "a", 1), publish_commit(project, "b", 2)] == [STALE, None]
 
 

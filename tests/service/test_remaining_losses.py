@@ -4,12 +4,16 @@ import contextlib
 
 import pytest
 
-from tests.service.test_lost_commits import wait_for_refused_start
-from tests.service.test_projects import TOPIC, Project
+from tests.service.test_projects import SUBSCRIBER, TOPIC, Project
 from tests.service.test_publication_order import publish_commit
+from tests.service.test_returning_writes import (
+    lose_publications,
+    return_log,
+    revoke_without_servers,
+    start_project,
+)
 from tests.service.test_unnoticed_losses import BODY, DELAY_SCRUBS, HEADERS, RetryingApi, hide_run
 from tests.support.api import Api
-from tests.support.cluster import wait_until
 from tests.support.operators import Site, wait_for_complete_log
 from tests.support.stores import Store
 
@@ -38,39 +42,30 @@ def test_retry_finds_a_run_that_two_tables_have_lost(site):
 
 
 @pytest.mark.xfail(strict=True, raises=LostWriteError, reason="such a publication has no order")
-def test_earlier_files_without_a_commit_do_not_replace_the_head(cluster):
+def test_unpublished_files_without_a_commit_do_not_replace_the_head(cluster):
     project = Project(Api(cluster.url, cluster.token))
-    assert [publish_commit(project, "a", 1), publish_commit(project, "b", 2)] == [None, None]
+    assert publish_commit(project, "b", 2) is None
     project.publish("orders", f"{TOPIC} # a")
     if project.get_head() != {"orders": f"{TOPIC} # b"}:
         raise LostWriteError
 
 
-@pytest.mark.xfail(strict=True, raises=LostWriteError, reason="the head has a later version")
-def test_log_that_returns_after_an_accepted_loss_adds_its_publication(site):
-    token = site.create_token("orders", "--scope=publish:*/*")
-    project = Project(RetryingApi(site.start_named_server("a").url, token))
-    assert publish_commit(project, "a", 1) is None
-    path = site.write_backup()
-    assert publish_commit(project, "b", 2) is None
-    site.kill_servers("a")
-    site.replace_store(path)
-    wait_for_refused_start(other := site.start_named_server("b", should_wait=False))
-    site.call_admin("accept-loss")
-    wait_until(other.has_started)
-    wait_for_complete_log(site.start_named_server("a"))
-    if project.get_head() != {"orders": f"{TOPIC} # b"}:
+@pytest.mark.xfail(strict=True, raises=LostWriteError, reason="no run has its files")
+def test_log_that_returns_after_an_accepted_loss_adds_its_pending_publication(site):
+    project = start_project(site)
+    with lose_publications(site, project):
+        assert "error" in project.publish("dispatch", SUBSCRIBER.replace("shipments", "absent"))
+        assert publish_commit(project, "b", 2) is None
+    return_log(site, project, {"orders": f"{TOPIC} # b"})
+    if project.list_pending_components() != ["dispatch"]:
         raise LostWriteError
 
 
-@pytest.mark.xfail(strict=True, raises=LostWriteError, reason="no log of a server has it")
-def test_revocation_from_another_machine_while_no_server_runs_survives_a_restore(site):
+@pytest.mark.xfail(strict=True, raises=LostWriteError, reason="only a third machine has it")
+def test_revocation_while_no_server_runs_survives_a_restore_from_a_third_machine(site):
     site.start_named_server("a")
     path = site.write_backup()
-    site.stop_servers("a")
-    hidden_path = site.get_log_path("a").rename(site.directory / "hidden")
-    assert "no server has this change" in site.run_admin("revoke-token", "alice").stderr
-    hidden_path.rename(site.get_log_path("a"))
-    site.replace_store(path)
+    revoke_without_servers(site, "alice")
+    site.replace_store(path, f"--log-dir={site.get_log_path('third')}")
     if Api(site.start_named_server("a").url, site.token).call("GET", "/v1/runs")[0] != 401:
         raise LostWriteError

@@ -312,7 +312,9 @@ async def _restore_backup(database: Database, arguments: argparse.Namespace) -> 
         if is_reset:
             # With another URL, the servers may not use these logs again.
             known_tokens = commands.read_local_tokens(backup.read_keepers(file), database.location)
-            tokens.repeat_revocations(transaction, known_tokens)
+            tokens.repeat_revocations(transaction, [*known_tokens, *own_tokens])
+        elif own_tokens:
+            tokens.restore_revocations(transaction, own_tokens)
         return row_count
 
     with contextlib.ExitStack() as files:
@@ -322,7 +324,13 @@ async def _restore_backup(database: Database, arguments: argparse.Namespace) -> 
             pipe, file = file, files.enter_context(tempfile.TemporaryFile())
             shutil.copyfileobj(pipe, file)
         is_reset = arguments.discard_later_writes
+        # Only the log of `admin` has what it revoked from this machine while no server ran.
+        own_tokens = commands.read_own_tokens(
+            _get_log_path(arguments), database.location, backup.read_identities(file)
+        )
         if not is_reset and (state := await _find_store_to_repair(database, file)):
+            if own_tokens:
+                await database.run(Mode.WRITE, tokens.restore_revocations, own_tokens)
             row_count = await merging.merge_backup(database, state, file, set())
         else:
             row_count = await database.run(Mode.WRITE, restore_rows)

@@ -34,7 +34,8 @@ It exits with 2, and changes nothing, if a later commit of the component was pub
 is that of `--label commit=SHA`, or else HEAD if git tracks the files and they are unchanged. A
 descendant of the last published commit is accepted. Otherwise a commit is refused if it is an
 ancestor of that one, was published before it, or has no later commit time. Ancestry reaches 100
-first parents, or one beyond a shallow clone. A publication without a commit is always accepted.
+first parents, or one beyond a shallow clone. Files without a commit are refused if one of the
+component's last 100 publications had the same ones, and a commit has replaced them.
 """
 
 

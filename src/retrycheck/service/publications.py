@@ -10,6 +10,7 @@ also leaves the component pending.
 
 import asyncio
 import contextlib
+import functools
 import hashlib
 import time
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
@@ -46,11 +47,13 @@ from retrycheck.service.storage import projects
 from retrycheck.service.storage.admission import NewRun
 from retrycheck.service.storage.blobs import compress_blobs
 from retrycheck.service.storage.database import Database
-from retrycheck.service.storage.manifests import StoredFile, VerifiedFiles
+from retrycheck.service.storage.manifests import StoredFile, VerifiedFiles, select_component_files
 from retrycheck.service.storage.policies import compute_content_id
 from retrycheck.service.storage.projects import Head, HeadChange, PublicationRequest
+from retrycheck.service.storage.publication_history import list_recent_publications
 from retrycheck.service.storage.publication_order import (
     build_origin,
+    build_stale_error,
     check_order,
     sum_missing_versions,
 )
@@ -143,15 +146,18 @@ class PublicationService:
 
         Return `None` if there are none, or if they are not among `content_ids`.
         """
+        build_request = functools.partial(self._build_release, project, component, content_ids)
+        return await self.publish_stored_files(project, build_request)
+
+    async def publish_stored_files(
+        self, project: str, build_request: Callable[[Head], Awaitable[PublicationRequest | None]]
+    ) -> PublicationStatus | None:
+        """Publish the request that `build_request` returns for the current head, if any."""
         saved = None
         async with self._locks.setdefault(project, asyncio.Lock()):
             while saved is None:
                 head = await self._read_head(project)
-                if (request := await self._build_release(project, component, head)) is None:
-                    return None
-                head_files = (await self._manifests.read_files(head.manifest)).list_files()
-                content_id = compute_content_id(component, request.files.list_files(), head_files)
-                if content_ids is not None and content_id not in content_ids:
+                if (request := await build_request(head)) is None:
                     return None
                 body = Publication(is_removal=not request.files.manifest)
                 change = await self._decide_change(request, body, head)
@@ -159,13 +165,17 @@ class PublicationService:
         return await self._finish_publication(saved)
 
     async def _build_release(
-        self, project: str, component: str, head: Head
+        self, project: str, component: str, content_ids: Collection[str] | None, head: Head
     ) -> PublicationRequest | None:
         status = await self._database.run(Mode.READ, projects.get_project, project)
         publishers = {item.name: item.publisher for item in status.components} if status else {}
         if component not in head.pending_manifests or component not in publishers:
             return None
         files = await self._manifests.read_files(head.pending_manifests[component])
+        head_files = (await self._manifests.read_files(head.manifest)).list_files()
+        content_id = compute_content_id(component, files.list_files(), head_files)
+        if content_ids is not None and content_id not in content_ids:
+            return None
         digest = compute_digest((project, component, head.version))
         has_project_scope = component in head.unrestricted_components
         return PublicationRequest(
@@ -216,10 +226,35 @@ class PublicationService:
         if not body.allow_older:
             await database.run(Mode.READ, check_order, project, request.component, request.origin)
         change = await self._decide_change(request, body, head)
+        if not (body.allow_older or request.origin.commit_id):
+            await self._refuse_replaced_files(request, change)
         if not is_connected():
             # `head` may have a newer publication, which the client sent after it gave this one up.
             raise UnavailableError("the client has disconnected, so nothing was published")
         return await self._save_change(request, change)
+
+    async def _refuse_replaced_files(self, request: PublicationRequest, change: HeadChange) -> None:
+        """Without a commit, only its files can show that a publication is an earlier one."""
+        project, component = request.project, request.component
+        # A head has the files without their copies of other components' declarations.
+        files = select_component_files(change.run.files if change.run else request.files, component)
+        history = await self._database.run(Mode.READ, list_recent_publications, project, component)
+        later_commit_id = ""
+        for version, commit_id, manifest in history:
+            if manifest is not None and await self._has_files(manifest, component, files):
+                if later_commit_id:
+                    reason = f"{later_commit_id} replaced these files, which were version {version}"
+                    raise build_stale_error(project, component, reason)
+                return
+            later_commit_id = commit_id or later_commit_id
+
+    async def _has_files(
+        self, manifest: bytes, component: str, files: Mapping[str, StoredFile]
+    ) -> bool:
+        with contextlib.suppress(DamagedDataError):
+            head = await self._manifests.read_files(manifest)
+            return select_component_files(head, component) == files
+        return False
 
     async def _save_change(
         self, request: PublicationRequest, change: HeadChange

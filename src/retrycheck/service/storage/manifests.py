@@ -16,6 +16,7 @@ from cachetools import LRUCache
 
 from retrycheck.client import limits
 from retrycheck.client.manifest import encode_page, iter_pages
+from retrycheck.client.names import get_component_prefix
 from retrycheck.client.protocol import ManifestPage
 from retrycheck.files import MAX_FILE_BYTES, MAX_FILE_COUNT, MAX_MODEL_BYTES
 from retrycheck.service.errors import InvalidRequestError, MissingContentError, check_limit
@@ -69,6 +70,11 @@ class VerifiedFiles(NamedTuple):
         new_pages = self.pages.keys() & new_digests.union(self.unpinned_digests)
         files = (file.digest for page in new_pages for file in self.pages[page].files.values())
         return {*self.pages, *files, *self.unpinned_digests} - new_digests
+
+
+def select_component_files(head: VerifiedFiles, component: str) -> dict[str, StoredFile]:
+    prefix = get_component_prefix(component)
+    return {name: file for name, file in head.list_files().items() if name.startswith(prefix)}
 
 
 class ManifestIndex:

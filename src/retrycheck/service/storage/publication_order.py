@@ -57,12 +57,15 @@ def sum_missing_versions(
 
 def check_order(transaction: Transaction, project: str, component: str, origin: Origin) -> None:
     if origin.commit_id and (reason := _find_later_commit(transaction, project, component, origin)):
-        message = (
-            f"nothing was published, because {project} has a later commit of {component}: "
-            f"{origin.commit_id} {reason}. To go back, publish a new commit that reverts the "
-            "change, or give --allow-older"
-        )
-        raise RequestError(HTTPStatus.UNPROCESSABLE_ENTITY, "stale_publication", message)
+        raise build_stale_error(project, component, f"{origin.commit_id} {reason}")
+
+
+def build_stale_error(project: str, component: str, reason: str) -> RequestError:
+    message = (
+        f"nothing was published, because {project} has a later commit of {component}: {reason}. "
+        "To go back, publish a new commit that reverts the change, or give --allow-older"
+    )
+    return RequestError(HTTPStatus.UNPROCESSABLE_ENTITY, "stale_publication", message)
 
 
 def _find_later_commit(

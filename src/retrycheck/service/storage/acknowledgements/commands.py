@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from collections.abc import Iterable
 from pathlib import Path
@@ -112,6 +113,14 @@ def read_local_tokens(keepers: Iterable[Keeper], location: str) -> list[Columns]
                 tokens += checkpoint.rows.get("tokens", [])
                 pending += checkpoint.keepers
     return tokens
+
+
+def read_own_tokens(path: Path, location: str, identities: Iterable[str]) -> list[Columns]:
+    """Return the tokens that the log at `path` has for a store with one of `identities`."""
+    if not os.access(path / "id", os.R_OK):
+        return []
+    checkpoints = map(LogDirectory(path, location).read_checkpoint, identities)
+    return [token for checkpoint in checkpoints for token in checkpoint.rows.get("tokens", [])]
 
 
 def _describe_other_logs(state: StoreState, directory: LogDirectory | None) -> list[str]:
