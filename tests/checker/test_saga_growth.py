@@ -186,8 +186,11 @@ def test_work_for_two_sagas_that_share_a_row(monkeypatch):
 
 
 def test_requeued_rows_reuse_their_inputs(monkeypatch):
-    work = measure_proof(build_claim_document(2), "shop.create/invariants", monkeypatch)
-    assert work.work_count < 1_000_000
+    small, large = (
+        measure_proof(build_claim_document(count), "shop.create/invariants", monkeypatch)
+        for count in (2, 4)
+    )
+    assert large.work_count <= 8 * small.work_count
 
 
 def test_timer_that_only_abandons_needs_no_variant():

@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.search.decoding import SHARED_LISTS_LIMIT
 from retrycheck.search.engine import Reduction, lower_search
 from retrycheck.search.lowering import model as lowering
@@ -17,7 +18,7 @@ from retrycheck.semantics.traces.replay import replay_trace
 from retrycheck.slices.searches import ScenarioSearch, SearchLimits
 from tests.support.kernel_searches import search_all
 from tests.support.models import load_document
-from tests.support.random_sagas import generate_random_saga
+from tests.support.random_sagas import generate_random_saga, generate_requeuing_saga
 from tests.support.sample_scenarios import iter_samples
 from tests.support.search_checks import (
     REDUCTION_SETS,
@@ -83,6 +84,17 @@ def compare_saga(seed):
 def test_reduced_search_has_the_findings_of_the_plain_one(seed):
     endings = compare_saga(seed)
     assert endings["proven"] + endings["violated"] > 0
+
+
+@pytest.mark.parametrize(("seed", "is_stuck"), [(2, True), (3, True), (6, True), (7, False)])
+def test_reused_inputs_reach_as_many_periods_and_attempts(seed, is_stuck):
+    model = load_document(generate_requeuing_saga(seed)).model
+    bounds = {"inputs": 1, "retries": 0, "redeliveries": 1}
+    search = ScenarioSearch(
+        build_requirement_slice(model, "saga.start/invariants", bounds), "may", True
+    )
+    for reductions in (set(Reduction), set(Reduction) - {Reduction.RELAXATION}):
+        assert bool(search_all(lower_search(search, reductions)).find_violation()) == is_stuck
 
 
 @pytest.mark.parametrize("seed", list_seeds(6))

@@ -141,3 +141,40 @@ class _SagaGenerator:
 def generate_random_saga(seed):
     """The pollers are in the service `saga`."""
     return _SagaGenerator(seed).build_document()
+
+
+def generate_requeuing_saga(seed):
+    """A row is stuck after some number of claims, or of attempts that outlive their period."""
+    rng = random.Random(seed)
+
+    def build_update(condition, **assignments):
+        return {"update": "sagas", "key": KEY, "where": condition, "set": assignments}
+
+    increment = {"strikes": "row.strikes + 1"}
+    counted_step = rng.choice(["claim", "miss", "requeue", "overtake"])
+    claim = build_update("row.status == queued", status="running") | {"as": "is_claimed"}
+    finish = build_update("row.status == running", status="done") | {"as": "is_finished"}
+    requeue = build_update("row.status == running", status="queued")
+    steps = [claim, {"if": "not is_claimed", "then": {"return": "ok"}}, finish]
+    if counted_step == "miss":
+        steps.append({"if": "not is_finished", "then": build_update("true", **increment)})
+    elif counted_step == "overtake":
+        steps.insert(2, build_update("row.status == queued", **increment))
+    else:
+        (claim if counted_step == "claim" else requeue)["set"] |= increment
+    if rng.random() < 0.3:
+        steps.insert(2, {"if": "expired()", "then": [requeue, {"return": "ok"}]})
+    columns = {"status": ["queued", "running", "done"], "strikes": "int"}
+    table = {"key": "id", "columns": columns, "initial": "absent"}
+    table["final_state"] = "row.status == done"
+    insert = {"insert": "sagas", "key": KEY, "values": {"status": "queued", "strikes": 0}}
+    condition = f"row.status == queued and row.strikes < {rng.randint(2, 6)}"
+    operations = {
+        "start": {"request": _REQUEST, "steps": [insert | {"on_conflict": "ignore"}]},
+        "run": {"poll": {"table": "sagas", "where": condition}, "steps": steps},
+        "requeue": {
+            "poll": {"table": "sagas", "where": "row.status == running and expired()"},
+            "steps": [requeue],
+        },
+    }
+    return {"services": {"saga": {"tables": {"sagas": table}, "operations": operations}}}

@@ -8,9 +8,17 @@ attempt of it runs, nothing starts it again, and no step reads its cells. So an 
 have its position, with the cells of a new input. A budget counts how often that has happened, so
 the capacity admits the same executions. A cell names the latest input, which a peer can reopen.
 Otherwise only an order and a retry window relate inputs by position or parent, and exclude this.
+
+Attempts of the earlier period may still run, if they can neither spend the budget of the new one
+nor prevent its starts. Then a row has one input for each poller, and a past phase leaves no trace.
 """
 
-from retrycheck.search.kernel.accessors import is_pooled, is_relaxed
+from retrycheck.search.kernel.accessors import (
+    get_operation,
+    has_relaxed_deliveries,
+    is_pooled,
+    is_relaxed,
+)
 from retrycheck.search.kernel.cells import CellKind, encode_value, find_cell, find_cell_of
 from retrycheck.search.kernel.enums import Status
 from retrycheck.search.kernel.machine import Machine
@@ -93,6 +101,39 @@ def _spend_capacity(machine: Machine, operation_index: int) -> None:
 
 
 @compiled
+def _ignores_earlier_attempts(machine: Machine, input_index: int) -> bool:
+    """Only a resend spends a budget, and a start beside any attempts must pass as a redelivery."""
+    model, operation = machine.model, get_operation(machine, input_index)
+    for index in range(len(model.calls)):
+        if model.calls[index].can_resend:
+            return False
+    return (
+        has_relaxed_deliveries(machine, input_index)
+        and (operation.can_redeliver_running or operation.can_redeliver_settled)
+        and model.redelivery_limit >= max(1, model.concurrency - 1)
+        and not have_faults_stopped(machine)
+    )
+
+
+@compiled
+def _is_free(machine: Machine, input_index: int) -> bool:
+    return _ignores_earlier_attempts(machine, input_index) or not (
+        input_index == machine.actor.input_index or has_running_attempt(machine, input_index)
+    )
+
+
+@compiled
+def _is_last_input(machine: Machine, input_index: int) -> bool:
+    """Return whether no input of the same poller and row has a later position."""
+    inputs = machine.scenario.inputs
+    for index in range(input_index + 1, machine.scenario.input_count):
+        is_same_row = inputs[index].rows == inputs[input_index].rows
+        if is_same_row and inputs[index].operation == inputs[input_index].operation:
+            return False
+    return True
+
+
+@compiled
 def reuse_input(machine: Machine, operation_index: int, row_name: int, fields: int) -> bool:
     """Return whether an earlier input has become the new continuation, which has `fields`."""
     scenario = machine.scenario
@@ -105,12 +146,12 @@ def reuse_input(machine: Machine, operation_index: int, row_name: int, fields: i
         if (
             earlier.operation == operation_index
             and earlier.parent != NONE
-            and index != machine.actor.input_index
             and are_equal(machine, earlier.fields, fields)
-            and not has_running_attempt(machine, index)
+            and _is_free(machine, index)
         ):
             _spend_capacity(machine, operation_index)
-            write_cell(machine, latest_cell, make_number(index))
+            if not _is_last_input(machine, index):
+                write_cell(machine, latest_cell, make_number(index))
             for cell_index in (earlier.delivery_cell, earlier.retry_cell, earlier.redelivery_cell):
                 write_cell(machine, cell_index, NULL)
             if have_faults_stopped(machine):
