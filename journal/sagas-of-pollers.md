@@ -32,6 +32,7 @@ The gains were measured in this order, in groups, and not by leaving each change
 | Positions for each row, generated keys that join no inputs, only the maximal totals in the interpreter's baseline | five participants with a fresh key in one call | 89 | 13 |
 | | the same with a phase that does not advance | 34 | 7 |
 | Dead values under `invariants`, and leases in the baseline | four steps that count on the row | over 8.7 | 2.1 |
+| A requeued row reuses its input even while earlier attempts run | three steps that are claimed and requeued | over 57 | 1.7 |
 
 "Over" means that checks ended at a deadline. Other styles, written to test the changes:
 
@@ -72,6 +73,8 @@ The aim holds up to five participants.
 - **Python.** The kernel is about 30% of the time. The rest is lowering, leaves and replays, twice with the marked check. So a faster search gains at most a factor of 1.4.
 - **Two sagas that test one cell,** such as a stock, are searched together: 25 s for four steps.
 - **A table for each step** whose initial row is inspected doubles the leaves: 14 s for six.
-- **Three phases that each claim and requeue** still reach the deadline under `invariants`.
+- **One sweeper for all phases** has a variant for each poller, and its race freedom pairs its attempts with those of each phase: 2 to 6 s for three steps, and over 20 s for six.
+- **Eight phases that each claim and requeue** have a baseline of 36,000 states for each leaf, and the idempotency of the first takes over 6 s.
+- **A counter of attempts on the row,** with a limit, multiplies the states by its values in each phase: over 21 s for three steps.
 - **A chain of subscribers in one service** is exponential in which messages are settled: 15 s for six. The redelivery could be a budget too, with a state "maybe settled", where no input is awaited or dropped. Not built.
 - **Integer fields beside a continuation** give many leaves of about 16,000 states each. One check of recoverability in the generated company ends at a limit after 40 s.
