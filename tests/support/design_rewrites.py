@@ -20,7 +20,8 @@ def _prepend_part(owner, option, part):
 
 def _add_tenant(case, is_in_identity, is_sent_to_externals):
     text, value = json.dumps(case.document), f"input.{_TENANT}"
-    if any(f'"{word}"' in text for word in ("flows", "counts", "procedures", "unique_indexes")):
+    excluded_words = ("flows", "counts", "procedures", "unique_indexes", _TENANT)
+    if any(f'"{word}"' in text for word in excluded_words):
         return
     requests = (each["request"] for each in case.list_operations() if "request" in each)
     for message in (*case.document.get("topics", {}).values(), *requests):
@@ -135,6 +136,9 @@ def forward_after_work(case):
 
 
 def forward_from_other_service(case):
+    """A requirement can join only operations of one service."""
+    if '"with"' in json.dumps(case.document):
+        return
     facts = (case.document.get("runtime") or {}).get("operations") or {}
     for index, (service, name, _, _) in enumerate(_iter_forwarders(case)):
         operation = case.document["services"][service]["operations"].pop(name)
