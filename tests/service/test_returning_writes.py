@@ -5,6 +5,7 @@ import contextlib
 import pytest
 
 from tests.service.test_lost_commits import wait_for_refused_start
+from tests.service.test_policies import DOUBLE_CHARGE, MODELS, POLICY
 from tests.service.test_projects import PUBLISHER, TOPIC, Project
 from tests.service.test_publication_order import STALE, publish_commit
 from tests.service.test_unnoticed_losses import RetryingApi
@@ -81,6 +82,23 @@ def test_replay_that_would_make_the_head_invalid_is_pending(site):
     assert project.get_head() == {"orders": INVOICES}
 
 
+def test_replay_is_held_by_a_policy_that_was_set_after_the_loss(site):
+    project = start_project(site)
+    site.start_workers(site.servers["a"])
+    head = {name: MODELS[name] for name in ("orders", "billing")}
+    for name, text in head.items():
+        assert "error" not in project.publish(name, text)
+    with lose_publications(site, project):
+        assert "error" not in project.publish("billing", DOUBLE_CHARGE)
+    (path := site.directory / "policy.yaml").write_text(POLICY)
+    site.call_admin("set-policy", project.name, path)
+    site.start_workers(site.servers["b"])
+    site.start_named_server("a")
+    assert wait_until(project.list_pending_components) == ["billing"]
+    assert "review_run" in project.get_status()["components"][0]
+    assert project.get_head() == head
+
+
 def test_second_returning_log_replaces_the_replay_of_an_earlier_publication(site):
     project = start_project(site)
     wait_for_complete_log(other := site.start_named_server("c"))
@@ -111,3 +129,16 @@ def test_restore_repeats_a_revocation_that_only_the_log_of_admin_has(site, is_in
     site.replace_store(path, *options)
     url = site.start_named_server("a").url
     assert [Api(url, t).call("GET", "/v1/runs")[0] for t in (token, site.token)] == [401, 200]
+
+
+def test_restore_repeats_no_revocation_of_a_staging_copy(site):
+    site.start_named_server("a")
+    path, url = site.write_backup(), site.store_url
+    site.stop_servers("a")
+    option = f"--log-dir={site.get_log_path('workstation')}"
+    site.select_store(f"sqlite:{site.directory / 'staging'}")
+    site.call_admin("restore", path, "--discard-later-writes", option)
+    site.call_admin("revoke-token", "alice", option)
+    site.select_store(url)
+    site.replace_store(path, option)
+    assert Api(site.start_named_server("a").url, site.token).call("GET", "/v1/runs")[0] == 200
