@@ -40,7 +40,7 @@ class WorkBudget:
             return limits
         work_count = _BASE_LIST_WORK_COUNT + _WORK_COUNT_PER_STATE * limits.state_count
         work_count = min(work_count, max(self._remaining_count, MIN_LIST_WORK_COUNT))
-        return replace(limits, work_count=work_count)
+        return replace(limits, work_count=min(work_count, limits.work_count or work_count))
 
     def charge_search(self, search: ScenarioSearch, result: SearchResult) -> None:
         """A cache can spare the solver its covered lists, so only its limit is repeatable."""
