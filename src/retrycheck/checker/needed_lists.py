@@ -90,6 +90,7 @@ class _ListFinder:
         lists = self._composition.root_lists
         self._covered = {list_sources(item): item.fault_limit for item in lists}
         self._required, self._optional = dict[Sources, int](), dict[Sources, int]()
+        self._large_candidates = set[tuple[Sources, ...]]()
         self._marks = number_composed_marks(slice_)
         self._reached_marks = {sources: set[int]() for sources in self._covered}
         for record in may.records:
@@ -208,7 +209,8 @@ class _ListFinder:
         is_final: bool,
     ) -> None:
         total = _add_sources(setup, other_setup)
-        if self._covered.get(total, -1) >= self._pair_fault_limit:
+        fault_limit = max(self._covered.get(total, -1), self._required.get(total, -1))
+        if fault_limit >= self._pair_fault_limit:
             return
         self._add_list(self._optional, total, self._pair_fault_limit)
         candidates = _list_parts(total, (setup, other_setup))
@@ -270,14 +272,18 @@ class _ListFinder:
     ) -> Sources | None:
         """Return the first candidate whose roots meet `witness` with one attempt for each input.
 
-        Return the last one if the search cannot tell. A poller can need several attempts.
+        Return the last one if this search cannot tell, or if an earlier one of these candidates
+        could not. A poller can need several attempts.
         """
+        if tuple(candidates) in self._large_candidates:
+            return candidates[-1]
         variant = disable_guards(create_witness_slice(self._slice, sites, witness, is_final))
         variant = replace(variant, bounds=replace(variant.bounds, retries=0))
         lists = _create_lists((sources, 0) for sources in candidates)
         try:
             found = self._find_witness(variant, lists, self._search.create_trial_search())
         except _EarlyEndError:
+            self._large_candidates.add(tuple(candidates))
             return candidates[-1]
         has_poller = any(operation.poll for operation in self._operations.values())
         return found or (candidates[-1] if has_poller else None)

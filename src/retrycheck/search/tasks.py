@@ -36,6 +36,10 @@ UNDECIDED_CONSTRAINTS_LIMIT = "the constraints on the values of a scenario were 
 _MAX_HINT_NAME_COUNT = 5
 # After a pooled search of a flow has failed this late, the rest of its cube has only exact ones.
 _MAX_WASTED_EXPANSION_COUNT = 20_000
+# The exact search of a flow has few faults, so it can be much smaller than the pooled one. That
+# gets this many expansions for a leaf, or a share of the limit on states.
+_MIN_POOLED_EXPANSION_COUNT = 150_000
+_STATES_PER_POOLED_EXPANSION = 10
 _REDUCTIONS = {
     Precision.POOLED: Reduction.POOLS,
     Precision.ATOMIC: Reduction.ATOMIC_STARTS,
@@ -143,8 +147,9 @@ class TaskSearch:
         is_pooled = mode.precision == Precision.POOLED
         try:
             runner.load_leaf(leaf, mode, Extent.VERDICT)
-            progress = runner.run_quota(self._settings.large_expansion_count)
-            while progress == Progress.PAUSED and is_pooled and self._is_composed:  # It is limited.
+            if is_pooled and self._is_composed:
+                progress = self._run_pooled_flow()
+            else:
                 progress = runner.run_quota(self._settings.large_expansion_count)
             while progress == Progress.PAUSED and poll_large_leaf and not self._find_limit():
                 poll_large_leaf()
@@ -169,6 +174,13 @@ class TaskSearch:
             queue.delegate_leaf(leaf, runner.read_trail(), mode)
         else:
             self._limit = self._find_limit()
+
+    def _run_pooled_flow(self) -> Progress:
+        share = (self._limits.state_count or 0) // _STATES_PER_POOLED_EXPANSION
+        progress = self._runner.run_quota(max(_MIN_POOLED_EXPANSION_COUNT, share))
+        if progress == Progress.PAUSED:
+            raise KernelAbortError(Abort.IMPRECISE)
+        return progress
 
     def _find_limit(self) -> str | None:
         return self._limits.find_kernel_limit(self._runner.expansion_count, self._runner.work_count)

@@ -57,8 +57,6 @@ _MIN_STRIDE = 4
 _EDGE_LENGTH = 2
 _NO_ATTEMPTS = -2  # The observer acts, so no attempt runs.
 _MEMBERS_PER_EXPANSION = 8
-# The exact search of a flow has few faults, so it can be much smaller than the pooled one.
-_MAX_COMPOSED_EXPANSION_COUNT = 150_000
 
 
 class Pools(Record):
@@ -66,15 +64,13 @@ class Pools(Record):
 
     While a core is expanded, `member_codes` lists its pool, `member_bits` holds it, and `edges`
     lists the moves that leave the core or emit an event. Its first edge has the serial
-    `first_edge`. `work_count` counts the members and edges that it has handled, and
-    `expansion_count` the cost of all expansions so far.
+    `first_edge`. `work_count` counts the members and edges that it has handled.
     """
 
     stride: int
     first_pending: int
     first_edge: int
     work_count: int
-    expansion_count: int
     words: Vector
     member_bits: Vector
     member_codes: Stack
@@ -100,7 +96,6 @@ def _create_pool(pools: Pools, log_index: int) -> None:
 def start_pools(pools: Pools) -> None:
     """The visited set holds only the initial state."""
     pools.stride, pools.first_pending, pools.first_edge = _MIN_STRIDE, NONE, 0
-    pools.expansion_count = 0
     _create_pool(pools, 0)
 
 
@@ -386,8 +381,4 @@ def expand_core(expander: Expander, table: StateTable, pools: Pools, log_index: 
         _store_members(pools, log_index)
         if not _follow_edges(expander, table, pools, log_index):
             _get_pool(pools, log_index)[_IS_PENDING] = 1
-    cost = pools.work_count // _MEMBERS_PER_EXPANSION
-    pools.expansion_count += cost
-    if machine.model.is_composed and pools.expansion_count > _MAX_COMPOSED_EXPANSION_COUNT:
-        abort(Abort.IMPRECISE)
-    return cost
+    return pools.work_count // _MEMBERS_PER_EXPANSION
