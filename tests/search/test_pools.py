@@ -205,3 +205,8 @@ def test_random_handler_has_the_findings_of_the_exact_search(seed):
     family = sorted(FAMILIES)[seed % len(FAMILIES)]
     slices = [generate_solver_slice(family, seed), *list_random_slices(seed, 1)]
     assert sum(compare_slice(slice_, seed) for slice_ in filter(is_supported, slices)) > 0
+
+
+@pytest.mark.parametrize("seed", [70136, 70304])
+def test_snapshot_that_misses_a_cycle_of_commits_ends_the_pooled_search(seed):
+    test_random_handler_has_the_findings_of_the_exact_search(seed)

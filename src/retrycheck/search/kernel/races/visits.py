@@ -7,6 +7,7 @@ n for its nth column. A *change* is the triple of an input, a cell and its new v
 from enum import IntEnum
 
 from retrycheck.search.kernel.accessors import get_table, is_in_snapshot
+from retrycheck.search.kernel.enums import Precision
 from retrycheck.search.kernel.initial_rows import find_grouped_row, replace_row
 from retrycheck.search.kernel.machine import Attempt, Machine
 from retrycheck.search.kernel.tables import is_listed
@@ -32,7 +33,7 @@ from retrycheck.search.kernel.terms import (
 )
 from retrycheck.search.kernel.values import covers_row
 from retrycheck.search.kernel.words import has_bit
-from retrycheck.search.native.primitives import compiled
+from retrycheck.search.native.primitives import Abort, abort, compiled
 from retrycheck.search.native.records import Vector
 
 EXISTENCE = 0
@@ -170,6 +171,16 @@ def apply_cell_change(machine: Machine, visit: int, change: int) -> int:
 
 
 @compiled
+def _append_snapshot_changes(machine: Machine, attempt: Attempt, changes: int) -> None:
+    """A pooled search has no budgets, so a commit that repeats can repeat without end."""
+    commits = get_elements(machine.terms, attempt.snapshot_changes)
+    for index in range(len(commits) if machine.scenario.precision == Precision.POOLED else 0):
+        if commits[index] == changes:
+            abort(Abort.IMPRECISE)
+    attempt.snapshot_changes = append_element(machine.terms, attempt.snapshot_changes, changes)
+
+
+@compiled
 def apply_commit_event(machine: Machine, attempt: Attempt, event: Vector) -> None:
     """`event` has the changes of a commit, and pairs of a changed cell and one not to overwrite."""
     store, changes = machine.terms, get_elements(machine.terms, event[0])
@@ -190,7 +201,7 @@ def apply_commit_event(machine: Machine, attempt: Attempt, event: Vector) -> Non
         if is_in_snapshot(machine, attempt, row_name):
             missed_changes = add_member(store, missed_changes, changes[item])
     if missed_changes != NULL:
-        attempt.snapshot_changes = append_element(store, attempt.snapshot_changes, missed_changes)
+        _append_snapshot_changes(machine, attempt, missed_changes)
     pairs = get_elements(store, event[1])
     for item in range(len(pairs)):
         if has_member(store, attempt.assigned_cells, get_element(store, pairs[item], 0)):
