@@ -30,16 +30,18 @@ from retrycheck.search.symbolic.work_lists import LeafMode
 from retrycheck.search.visited import DIGEST_MASK
 from retrycheck.search.workspace import Workspace
 from retrycheck.slices.engines import SearchBudget, TaskResult, create_task_result
-from retrycheck.slices.searches import SearchTask
+from retrycheck.slices.searches import ScenarioSearch, SearchTask
 
 UNDECIDED_CONSTRAINTS_LIMIT = "the constraints on the values of a scenario were too hard to solve"
 _MAX_HINT_NAME_COUNT = 5
-# After a pooled search of a flow has failed this late, the rest of its cube has only exact ones.
+# After a limited pooled search has failed this late, no part of its cube gets another one.
 _MAX_WASTED_EXPANSION_COUNT = 20_000
-# The exact search of a flow has few faults, so it can be much smaller than the pooled one. That
-# gets this many expansions for a leaf, or a share of the limit on states.
-_MIN_POOLED_EXPANSION_COUNT = 150_000
-_STATES_PER_POOLED_EXPANSION = 10
+# With few faults or attempts, the exact search can be much smaller than the pooled one. So a leaf
+# of a flow gets this many expansions or a share of the limit on states, and another leaf the third.
+_MIN_FLOW_QUOTA = 150_000
+_STATES_PER_FLOW_QUOTA = 10
+_FEW_ATTEMPTS_QUOTA = 1_000_000
+_MAX_FEW_ATTEMPT_COUNT = 12
 _REDUCTIONS = {
     Precision.POOLED: Reduction.POOLS,
     Precision.ATOMIC: Reduction.ATOMIC_STARTS,
@@ -80,6 +82,15 @@ def needs_next_precision(mode: LeafMode, reason: Abort) -> bool:
     return reason == Abort.IMPRECISE or (is_pooled and reason != Abort.EXCLUDED_ROW)
 
 
+def _get_pooled_quota(search: ScenarioSearch, root_count: int) -> int | None:
+    """Return the expansions after which a pooled leaf gives way to the next precision."""
+    if search.slice.composition is not None:
+        return max(_MIN_FLOW_QUOTA, (search.limits.state_count or 0) // _STATES_PER_FLOW_QUOTA)
+    bounds = search.slice.bounds
+    attempt_count = root_count * (1 + bounds.retries + bounds.redeliveries)
+    return _FEW_ATTEMPTS_QUOTA if attempt_count <= _MAX_FEW_ATTEMPT_COUNT else None
+
+
 class TaskSearch:
     """One call of `SearchEngine.search_task`."""
 
@@ -94,7 +105,7 @@ class TaskSearch:
     ) -> None:
         self._space, self._task, self._settings = space, task, settings
         self._limits = lowered.scenario_search.limits
-        self._is_composed = lowered.scenario_search.slice.composition is not None
+        self._pooled_quota = _get_pooled_quota(lowered.scenario_search, len(space.layout.fields))
         self._end_time = time.monotonic() + budget.seconds
         self._queue = create_cube_queue(lowered, space, task)
         self._runner = LeafRunner(lowered, space, workspace, budget.memory_bytes)
@@ -147,8 +158,8 @@ class TaskSearch:
         is_pooled = mode.precision == Precision.POOLED
         try:
             runner.load_leaf(leaf, mode, Extent.VERDICT)
-            if is_pooled and self._is_composed:
-                progress = self._run_pooled_flow()
+            if is_pooled and self._pooled_quota:
+                progress = self._run_limited_pools(self._pooled_quota)
             else:
                 progress = runner.run_quota(self._settings.large_expansion_count)
             while progress == Progress.PAUSED and poll_large_leaf and not self._find_limit():
@@ -162,7 +173,7 @@ class TaskSearch:
                     return
         except KernelAbortError as error:
             is_late = runner.expansion_count - first_expansion > _MAX_WASTED_EXPANSION_COUNT
-            if is_late and is_pooled and self._is_composed:
+            if is_late and is_pooled and self._pooled_quota:
                 mode = mode._replace(avoids_pools=True)
             self._handle_abort(leaf, mode, error.reason)
             return
@@ -175,9 +186,8 @@ class TaskSearch:
         else:
             self._limit = self._find_limit()
 
-    def _run_pooled_flow(self) -> Progress:
-        share = (self._limits.state_count or 0) // _STATES_PER_POOLED_EXPANSION
-        progress = self._runner.run_quota(max(_MIN_POOLED_EXPANSION_COUNT, share))
+    def _run_limited_pools(self, quota: int) -> Progress:
+        progress = self._runner.run_quota(quota)
         if progress == Progress.PAUSED:
             raise KernelAbortError(Abort.IMPRECISE)
         return progress
