@@ -37,7 +37,14 @@ Three smaller changes came with it:
 | No limit on a pooled leaf | A flow with `before` and four roots has leaves of 1.3 million pooled expansions that then fail, beside exact ones of 47,000. It lost its proof to the limit on states. |
 | A limit of 150,000 expansions alone | The proof is back, but its search takes 17 s in place of 4.5 s, since each part of a cube tries again. With `LeafMode.avoids_pools` it takes 5.8 s. |
 
-The largest pooled leaf that proved something had 37,000 expansions.
+The largest pooled leaf of the company that proved something had 37,000 expansions, and one of a saga of eight participants 122,000. So the limit is
+a tenth of that on states, which is a million for a search that a proof needs.
+
+In such sagas, with a counter for each hold and release, the searches for witnesses of `needed_lists.py` then took most of the time: seven of them reached
+their limit in the same states. Now the first one answers for all with its candidates. That took a choreography from 22 s to 8 s, and pollers from 21 s to 13 s.
+
+An independent review of 4,700 models found no wrong proof. It found that 5 of 2,421 flows went from `low_bounds` to proven, since only a pooled search
+reaches one of their sends. That search has covered the send, but not with the further roots that a real execution might need.
 
 ## What remains
 

@@ -37,8 +37,17 @@ leaf 0.3 to 1 ms of Python. So a faster kernel could gain a factor of two or thr
 | Longer blocks | None for race freedom, where the monitored attempt is the cause. |
 | Above 12 attempts, each engine gets a short turn before either gets a long one (`checker/layers.py`) | `transfer` race freedom goes to the solver, and `hot_credit_limit` (35 s in the solver) stays in the kernel. |
 
+## What the long differential test found
+
+No verdict differed, but about 1% of random handlers had a pooled search that ran for minutes where the exact one took a second.
+
+| Cause | Fix |
+|---|---|
+| An attempt in a snapshot keeps a list of the commits that it has missed. Without budgets, a delete and an insert can alternate for ever. | The pooled search gives up at the second equal commit. |
+| With two inputs and few retries, unlimited duplicates reach more data than the budgets ever could. | A leaf with at most 12 attempts gets a million expansions. |
+
 ## What remains
 
 - A poller that continues an operation (`sweeper`): the order in which its inputs arise is part of the core.
 - Race freedom of an attempt that rests with locks (`wallet_payout`): it has about 1,000 variants, and each is a core.
-- A disproven obligation spends up to 15 s on further findings, since a pooled search cannot find one.
+- The further findings of a disproven obligation are often incomplete at these bounds, since a pooled search cannot find one.
