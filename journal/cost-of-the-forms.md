@@ -13,3 +13,5 @@ The workers' CPU for an empty cache rose from 1,250 s to 1,690 s too, so the for
 In an edit of the busiest topic, `ocean_sync.forward_shipment/is_analyzed` now ends at a limit.
 
 Each form builds its own index and relations of the whole model (`planner/typed_hazards.py`), even if it changes few services. Folding inside the normal form would need no second pass. That was not tried.
+
+The forms [now share](shared-forms.md) what they do not change.

@@ -37,6 +37,8 @@ They were planned in sequence by one planner, against a new planner for each.
 An operation that does not read a selector has no hazard of the split form, unless it shares a table with one that the form changes. Such a hazard existed only while an unrelated subscriber of its topic had a selector, and compared
 a step with its own copy. A topic with declared `messages` is linted as before.
 
+Two copies that both make one send are not compared for `resend` either: the message that selects a copy does not change on a retry. On the company with flows of seed 9501, those queries fell from 10.7 to 2.7 s, and their hazards from 44 to 6.
+
 ## Options that lost
 
 | Option | Why |
@@ -52,3 +54,20 @@ Its steps ran one after another: the index, 768 checks, the collisions, each for
 A fork keeps its results in a thread while the planner reads none, and takes the next free batch from a pipe. With 4 forks, the planner's own process uses 23 CPU-seconds for that company.
 
 A bitmap without a lock would be simpler than the pipe, but two forks could take one batch. The dropped copy might hold a derived relation that a later batch of that fork relies on, and an edit would then miss a query.
+
+## Smaller changes
+
+| Change | Reason |
+|---|---|
+| A first plan submits the checks of flows and premises early (`planner/early_checks.py`) | They are among the longest. They start after 4 to 7 s and after 17 s, and had waited for the whole plan |
+| Derived relations are updated in forks, and an update can be interrupted | It was serial in a wide edit |
+| Profiles, contributions and projections are kept for each operation | An edit of one operation repeated them for its service |
+| The decisions of goals are kept across an undo | The next pull request repeated them |
+| The young generation's threshold is 10,000 | 12.3 to 10.9 s on a sample of lints |
+
+Numbering the subjects in each fork, to pickle less, saved 1.5 of the planner's own 31 s and cost 240 MiB. It was reverted.
+
+## What remains
+
+An edit takes 0.24 s at the median on the company with flows, and 0.75 s on the tangled one. A new literal in an enumeration of the busiest topic takes 26 s without forks.
+The subject of an operation includes its requirements, so an edit of `requires` repeats its wide queries. One new `derive` can change the width of a large class, which [widens](layouts-of-an-edit.md) up to 340 services again.

@@ -195,3 +195,38 @@ def test_copies_beside_a_selecting_peer_are_linted():
     peer = subscribe(set_total("orders", "1"))
     names = list_split_operations(edit_document("services/orders/operations/peer", peer))
     assert {"orders.peer[pay]", "orders.peer[cancel]", "relay.forward[pay]"} <= set(names)
+
+
+def list_resend_targets(shared_steps, paying_steps, cancelling_steps):
+    """`audit.copy` claims a row, and is split only by the selector of `orders.handle`."""
+    claim = {"update": "copies", "key": "input.order_id", "set": {"total": "1"}}
+    claim |= {"where": "row.total == 0", "as": "is_claimed"}
+    branch = {"if": "input.action == 'pay'", "then": paying_steps, "else": cancelling_steps}
+    steps = [claim, {"if": "is_claimed", "then": [branch, *shared_steps]}]
+    document = edit_document("services/audit/operations/copy", subscribe(*steps))
+    document["externals"] = {"psp": {"idempotency": "by_key"}}
+    document["services"]["payments"] = {
+        "operations": {
+            "charge": {
+                "subscribe": "charges",
+                "steps": [
+                    {"call": "psp", "key": "input.id", "values": {"order": "input.order_id"}}
+                ],
+            }
+        }
+    }
+    document["topics"]["charges"] = {
+        "fields": {"id": "string", "order_id": "string"},
+        "identity": "id",
+    }
+    plan = Planner("").plan_run(load_document(document).model, RunOptions())
+    return {
+        h.target for h in plan.services["audit"].context.hazards if h.reason.endswith("[resend]")
+    }
+
+
+def test_send_that_two_copies_share_is_no_resend():
+    send = {"publish": "charges", "values": {"id": "fresh()", "order_id": "input.order_id"}}
+    release = [set_total("copies", "0")]
+    assert list_resend_targets([send], release, []) == set()
+    assert list_resend_targets([], [send, *release], [send]) == {"psp"}

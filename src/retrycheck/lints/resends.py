@@ -109,6 +109,7 @@ from retrycheck.model.steps import (
     get_step_target,
     iter_steps,
 )
+from retrycheck.model.type_channels import list_message_types, remove_type_suffixes
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.relays import list_source_channels
@@ -274,7 +275,8 @@ class _Resends:
             target = get_step_target(second.step)
             cause = f"If {sender.name} sends to {target}, the first send can have taken effect"
             for first in firsts:
-                if not (successor.is_timed or _can_repeat(first, second)):
+                is_candidate = successor.is_timed or _can_repeat(first, second)
+                if not is_candidate or _are_shared_by_copies(first, second):
                     continue
                 if successor.is_timed:
                     originals, repeats = self._map_timed_work(write, first, second)
@@ -456,6 +458,25 @@ def _passes_row(work: Work, row: Row) -> bool:
     """The work of a poller of `row` is compared from that poller's own writes."""
     path = work.site.list_path()[:-1]
     return any(isinstance(instance.step, Write) and instance.get_row() == row for instance in path)
+
+
+def _are_shared_by_copies(first: StepInstance, second: StepInstance) -> bool:
+    """Tell whether a selector has copied one operation for these sends, and each copy has both.
+
+    They are then sends of two inputs of one job, which this lint never compares. Two types of
+    declared `messages` count as different jobs.
+    """
+    one, other = first.attempt, second.attempt
+    if one.name == other.name or remove_type_suffixes(one.name) != remove_type_suffixes(other.name):
+        return False
+    topic = one.operation.topic
+    if topic and list_message_types(one.relations.topics[remove_type_suffixes(topic)]):
+        return False
+    pairs = ((one, second.step), (other, first.step))
+    return all(
+        get_step_target(attempt.flow.steps[step.index]) == get_step_target(step)
+        for attempt, step in pairs
+    )
 
 
 def _can_repeat(first: StepInstance, second: StepInstance) -> bool:
