@@ -169,7 +169,7 @@ class Attempt:
         known: dict[Expression, Scalar] = {
             InputField(name): value.value
             for name, value in (self._fields or {}).items()
-            if isinstance(value, Constant)
+            if type(value) is Constant
         }
         self._reached = collect_reached_steps(self.flow, known)
         for step in self.flow.steps if self._knows_rows else ():
@@ -436,7 +436,7 @@ def iter_traced_fields(values: Iterable[TracedValue | None]) -> Iterator[InputFi
 
 
 def map_literals(values: Mapping[str, object]) -> dict[str, Scalar]:
-    return {name: value.value for name, value in values.items() if isinstance(value, Constant)}
+    return {name: value.value for name, value in values.items() if type(value) is Constant}
 
 
 def can_poll(relations: Relations, name: str, row: Mapping[str, TracedValue]) -> bool:

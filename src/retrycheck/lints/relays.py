@@ -58,9 +58,14 @@ def list_failure_sites(attempt: Attempt) -> list[StepInstance]:
     return [site for site in attempt.list_sites() if site.step.index not in reached]
 
 
+@memoize_by_step
+def _list_bound_steps(flow: DataFlow, _: Step) -> list[Step]:
+    return [step for step in flow.steps if isinstance(step, Call | Update) and step.binding]
+
+
 def _collect_usual_steps(attempt: Attempt) -> set[int]:
     known: dict[Expression, str | bool] = {}
-    for step in attempt.flow.steps:
+    for step in _list_bound_steps(attempt.flow, attempt.flow.steps[0]):
         if isinstance(step, Call) and step.binding:
             outcomes = get_outcomes(attempt.relations, step)
             known[BindingMember(step.binding, "outcome")] = (

@@ -125,12 +125,12 @@ def is_keyed_target(target: Target) -> bool:
 def list_work_sites(attempt: Attempt) -> list[StepInstance]:
     """Return those of `list_sites` that can be work or give another operation an input."""
     sites, polled = [], get_polled_tables(attempt.profile)
-    for step, can_be_work in (
+    for step, can_be_work, table in (
         _list_effects(attempt.flow, attempt.flow.steps[0]) if attempt.flow.steps else ()
     ):
         if attempt.can_reach(step) and (
             can_be_work
-            or (table := get_step_target(step)) in polled
+            or table in polled
             or (isinstance(step, Insert) and not attempt.profile.service.tables[table].unique)
         ):
             sites.append(StepInstance(attempt, step))
@@ -143,17 +143,23 @@ def get_polled_tables(profile: ServiceProfile) -> frozenset[str]:
 
 
 @memoize_by_step
-def _list_effects(flow: DataFlow, _: Step) -> list[tuple[Step, bool]]:
-    """Return each call, publish and write, and whether it counts whatever its table is like."""
+def _list_effects(flow: DataFlow, _: Step) -> list[tuple[Step, bool, str]]:
+    """Return each call, publish and write, whether it counts for any table, and its target."""
     return [
-        (step, not isinstance(step, Write) or _can_add(flow, step))
+        (step, not isinstance(step, Write) or _can_add(flow, step), get_step_target(step))
         for step in flow.steps
         if isinstance(step, Call | Publish | Write)
     ]
 
 
 def _can_add(flow: DataFlow, write: Write) -> bool:
-    return bool(_list_increments(flow, write)) or Fresh in map(type, flow.iter_nodes(write.key))
+    return bool(_list_increments(flow, write)) or _has_fresh_key(flow, write)
+
+
+@memoize_by_step
+def _has_fresh_key(flow: DataFlow, write: Step) -> bool:
+    assert isinstance(write, Write)
+    return Fresh in map(type, flow.iter_nodes(write.key))
 
 
 def map_work(
@@ -166,7 +172,7 @@ def map_work(
         if not isinstance(step, _Work) or step.bookkeeping or step.compensates:
             continue
         if targets is not None and not (
-            _get_target(attempt, step) in targets or get_keyed_target(site) in targets
+            get_keyed_target(site) in targets or _get_target(attempt, step) in targets
         ):
             continue
         if isinstance(step, Write):
@@ -229,9 +235,7 @@ def _iter_additions(site: StepInstance, write: Write) -> Iterator[Work]:
         values = site.resolve_values((*write.key, amount, Constant(operator)))
         arguments = dict(zip((*table.key, AMOUNT, _OPERATOR), values, strict=True))
         yield Work(site, arguments, column)
-    if isinstance(write, Insert) and (
-        Fresh in map(type, flow.iter_nodes(write.key)) or not table.unique
-    ):
+    if isinstance(write, Insert) and (not table.unique or _has_fresh_key(flow, write)):
         is_job = bool(site.attempt.list_receivers(write))
         yield from [] if is_job else [Work(site, site.map_values())]
 
@@ -443,11 +447,20 @@ def have_different_sends(original: StepInstance, repeat: StepInstance) -> bool:
     for site in repeat.list_path():
         sites[get_step_target(site.step)].append(site)
     return any(
-        have_different_literals(first.map_values(), second.map_values())
-        or (is_send(first.step) and _have_different_payloads(first, second))
+        _have_different_values(first, second)
         for first in original.list_path()
         for second in sites.get(get_step_target(first.step), ())
     )
+
+
+def _have_different_values(first: StepInstance, second: StepInstance) -> bool:
+    """Keep the result, as the paths of all works behind two sends begin with these."""
+    memo, key = first.attempt.site_memo, (second, first.step.index)
+    if (result := memo.get(key)) is None:
+        result = memo[key] = have_different_literals(first.map_values(), second.map_values()) or (
+            is_send(first.step) and _have_different_payloads(first, second)
+        )
+    return bool(result)
 
 
 def _collect_renumbered_names(original: Work, repeat: Work) -> set[str]:

@@ -1,7 +1,7 @@
 """Two subscribers that each move the amount of one message."""
 
-import functools
 import operator
+from collections import Counter
 from collections.abc import Hashable, Iterator, Mapping
 from itertools import islice, product
 from typing import Any
@@ -18,8 +18,6 @@ from retrycheck.lints.repeated_work import (
     get_label_target,
     is_same_work,
     iter_until_failure,
-    list_work_sites,
-    map_work,
     settle_repeat,
 )
 from retrycheck.lints.work_records import (
@@ -103,11 +101,14 @@ def _record_payments(relations: Relations, name: str) -> Mapping[Hashable, Any]:
     if not (footprint.externals or any(fields[n].kind == "int" for n in footprint.read_fields)):
         return {None: {}}
     starts = filter(_can_start_payment, Attempt(relations, name).list_sites())
-    is_requested, records = functools.cache(_is_requested), dict[Hashable, list[WorkRecord]]()
-    for label, group in map_relayed_work(starts).items():
+    works, records = map_relayed_work(starts), dict[Hashable, list[WorkRecord]]()
+    work_counts = Counter(work.site.attempt for group in works.values() for work in group)
+    for label, group in works.items():
         for work in group:
-            has_amount = is_payment(work)
-            if (has_amount or _sends_field(work)) and is_requested(work.site.attempt):
+            # Only the subscriber counts, and a receiver with one work.
+            if work.site.attempt.source and work_counts[work.site.attempt] > 1:
+                continue
+            if (has_amount := is_payment(work)) or _sends_field(work):
                 record = record_work(work, admits_any_literals=has_amount and not work.column)
                 records.setdefault(label, []).append(record)
     return {**records, None: map_signatures(records)}
@@ -152,11 +153,6 @@ def _can_start_payment(site: StepInstance) -> bool:
     if not is_marked_as_work(step):
         return False
     return not isinstance(step, Publish) or sum(map(is_marked_as_work, flow.steps)) == 1
-
-
-def _is_requested(attempt: Attempt) -> bool:
-    """Tell whether `attempt` is that of the subscriber, or of a receiver with only one work."""
-    return attempt.source is None or sum(map(len, map_work(list_work_sites(attempt)).values())) == 1
 
 
 def can_both_run(first: StepInstance, second: StepInstance) -> bool:

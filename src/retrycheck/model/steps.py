@@ -375,8 +375,4 @@ def list_bound_names(step: Step) -> list[str]:
 
 def get_step_target(step: Step) -> str:
     """Return the table, topic, external or callee of `step`, or an empty string."""
-    if isinstance(step, TableStatement | PrefixRead):
-        return step.table
-    if isinstance(step, Publish):
-        return step.topic
-    return step.target if isinstance(step, Call | Lookup) else ""
+    return getattr(step, "table", "") or getattr(step, "topic", "") or getattr(step, "target", "")
