@@ -175,17 +175,26 @@ def map_work(
             get_keyed_target(site) in targets or _get_target(attempt, step) in targets
         ):
             continue
-        if isinstance(step, Write):
-            found, target = list(_iter_additions(site, step)), attempt.profile.service.name
-        elif step.calls_operation:
-            continue
-        else:
-            is_added = attempt.relations.externals[step.target].idempotency in ("none", "by_key")
-            found, target = [Work(site, site.map_values())] * is_added, ""
-        for work in found:
-            literals = repr((map_literals if work.column else map_words)(work.arguments))
-            by_label[target, get_step_target(step), work.column, literals].append(work)
+        for label, work in _list_labeled_works(site):
+            by_label[label].append(work)
     return by_label
+
+
+@memoize_by_site
+def _list_labeled_works(site: StepInstance) -> list[tuple[Hashable, Work]]:
+    attempt, step = site
+    if isinstance(step, Write):
+        works = list(_iter_additions(site, step))
+    elif isinstance(step, Call) and not step.calls_operation:
+        is_added = attempt.relations.externals[step.target].idempotency in ("none", "by_key")
+        works = [Work(site, site.map_values())] * is_added
+    else:
+        return []
+    return [
+        ((*_get_target(attempt, step), work.column, repr(literals)), work)
+        for work in works
+        for literals in [(map_literals if work.column else map_words)(work.arguments)]
+    ]
 
 
 def iter_repeats(
@@ -417,10 +426,10 @@ def _map_used_fields(work: Work) -> dict[str, TracedValue]:
 
 def is_same_work(original: Work, repeat: Work) -> bool:
     """Tell whether two works with one label have equal arguments, and only their keys differ."""
-    if (
-        len({_format_key_literals(w.site.attempt.flow, w.site.step) for w in (original, repeat)})
-        > 1
-    ):
+    first, second = original.site, repeat.site
+    if _format_key_literals(first.attempt.flow, first.step) != _format_key_literals(
+        second.attempt.flow, second.step
+    ) or have_different_sends(first, second):
         return False
     numbers = _collect_renumbered_names(original, repeat)
     own, other = (
@@ -431,26 +440,31 @@ def is_same_work(original: Work, repeat: Work) -> bool:
         }
         for work in (original, repeat)
     )
-    steps = original.site.step, repeat.site.step
     return (
         own.keys() == other.keys()
         and all(_is_same_value(own[name], other[name]) for name in own)
-        and (bool(own) or steps[0] is steps[1])
+        and (bool(own) or first.step is second.step)
         and not any(map(_is_counter, (original, repeat)))
-        and not have_different_sends(original.site, repeat.site)
     )
 
 
 def have_different_sends(original: StepInstance, repeat: StepInstance) -> bool:
     """Tell whether the two paths send one target different literals or payloads."""
-    sites = defaultdict[str, list[StepInstance]](list)
-    for site in repeat.list_path():
-        sites[get_step_target(site.step)].append(site)
-    return any(
-        _have_different_values(first, second)
-        for first in original.list_path()
-        for second in sites.get(get_step_target(first.step), ())
-    )
+    sites = _group_path(repeat)
+    for target, group in _group_path(original).items():
+        for second in sites.get(target, ()):
+            for first in group:
+                if _have_different_values(first, second):
+                    return True
+    return False
+
+
+@memoize_by_site
+def _group_path(site: StepInstance) -> dict[str, list[StepInstance]]:
+    """Return the steps of `list_path` by their targets."""
+    source, target = site.attempt.source, get_step_target(site.step)
+    sites = _group_path(source) if source else {}
+    return {**sites, target: [*sites.get(target, ()), site]}
 
 
 def _have_different_values(first: StepInstance, second: StepInstance) -> bool:
@@ -545,12 +559,15 @@ def collect_key_literals(step: Step) -> set[str]:
 
 def _is_counter(work: Work) -> bool:
     """Tell whether `work` counts steps or versions: it adds 1 to a column that an `==` tests."""
-    flow = work.site.attempt.flow
-    return work.arguments.get(AMOUNT) == Constant(1) and (
-        any(
-            isinstance(test, Binary)
-            and test.operator in ("==", "!=")
-            and (is_column(test.left, work.column) or is_column(test.right, work.column))
-            for test in flow.iter_nodes(list_tests(flow))
-        )
-    )
+    attempt, step = work.site
+    is_unit = work.arguments.get(AMOUNT) == Constant(1)
+    return is_unit and work.column in _collect_equated_columns(attempt.flow, step)
+
+
+@memoize_by_step
+def _collect_equated_columns(flow: DataFlow, write: Step) -> set[str]:
+    """Return the columns that `write` increments and an `==` or `!=` of `flow` tests."""
+    tests = (test for test in flow.iter_nodes(list_tests(flow)) if isinstance(test, Binary))
+    sides = [s for test in tests if test.operator in ("==", "!=") for s in (test.left, test.right)]
+    columns = (column for column, _, _ in _list_increments(flow, write))
+    return {column for column in columns if any(is_column(side, column) for side in sides)}
