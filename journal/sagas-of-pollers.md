@@ -56,6 +56,7 @@ The aim holds up to five participants.
   Of three seeded faults in the conditions, it finds one, lists shared between two entities. For the other two (every miss is final, every poller is always continued),
   no seed showed a difference within 150 s, so the random sagas cover those conditions weakly.
 - The models of the tests that have pollers give the same verdicts as the previous release, over 3,000 obligations. Six proofs list fewer facts, since their searches became small enough to minimize.
+- The plain search of a requeued row is too large for that comparison. So the reuse of inputs is compared with the search without relaxation, on rows that are stuck only after a certain number of periods.
 - `tests/checker/test_saga_growth.py` counts the work at two lengths for several styles, and seeds faults in late steps.
 
 ## Rejected
@@ -76,5 +77,10 @@ The aim holds up to five participants.
 - **One sweeper for all phases** has a variant for each poller, and its race freedom pairs its attempts with those of each phase: 2 to 6 s for three steps, and over 20 s for six.
 - **Eight phases that each claim and requeue** have a baseline of 36,000 states for each leaf, and the idempotency of the first takes over 6 s.
 - **A counter of attempts on the row,** with a limit, multiplies the states by its values in each phase: over 21 s for three steps.
+  Even a counter that nothing tests costs over 13 s instead of 2.4, since `dead_values.py` observes every column of a polled table. Under `invariants`, only those of the poll's conditions, keys and read fields should matter. Not built.
+- **A workflow that waits for a signal after each of six steps** takes over 26 s. With one signal it takes 1.3 s.
 - **A chain of subscribers in one service** is exponential in which messages are settled: 15 s for six. The redelivery could be a budget too, with a state "maybe settled", where no input is awaited or dropped. Not built.
 - **Integer fields beside a continuation** give many leaves of about 16,000 states each. One check of recoverability in the generated company ends at a limit after 40 s.
+
+Beside the cost: the `invariants` of a sweeper that requeues a row are unknown in a correct saga of several phases, as in the previous release. The likely cause is that an
+overtaken attempt of a peer finishes the phase, and the search gives the next poller no input after a peer's write.
