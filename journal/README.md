@@ -33,6 +33,14 @@ beside an entry holds its experiment or its losing design.
 - [A filter, a hand-written outbox or a tenant hid faults](common-designs.md)
 - [A count that faults reach got too few roots](bug-setup-that-needs-faults.md)
 - [What the further forms of a model cost](cost-of-the-forms.md)
+- [The cost of listing the facts that a proof needs](cost-of-dependent-facts.md)
+- [The growth of the lints](growth-of-the-lints.md)
+- [Flows are searched with pools first](pooled-flows.md)
+- [Pools of attempts](pools.md)
+- [Why 771f902 proved more of a company than 200e1448](proofs-lost-since-771f902.md)
+- [The cost of a saga of pollers](sagas-of-pollers.md)
+- [Where the workers' time went on wide handlers](strategies-of-wide-handlers.md)
+- [An optional field that nothing uses](unused-optional-fields.md)
 
 ## The language
 
@@ -412,6 +420,7 @@ beside an entry holds its experiment or its losing design.
 - [Message types, indexes and dead letters hid faults](bug-constructs-hide-faults.md)
 - [The interpreter measured progress against expired rows](bug-counter-rows-after-expiry.md)
 - [A counter with another addend than one literal was refuted](bug-counter-with-other-addends.md)
+- [A cycle of messages behind a second path was missed](bug-cycle-behind-second-path.md)
 - [An unconfirmed finding did not replay](bug-doubted-trace-does-not-replay.md)
 - [An entity that is named like a request](bug-entity-named-like-request.md)
 - [Deleting a fact disproved a proof](bug-fact-removal-disproves.md)
@@ -421,6 +430,7 @@ beside an entry holds its experiment or its losing design.
 - [Insert conflicts with own insert](bug-insert-conflicts-with-own-insert.md)
 - [A result never equalled a number](bug-int-result-never-equal.md)
 - [`bounds: {items: 3}` on a subscriber crashed the run](bug-items-of-one-operation.md)
+- [The combinations of guard resets were built before their length was tested](bug-joint-resets-cubic.md)
 - [Five faults between operations had no lint](bug-lints-miss-direct-forms.md)
 - [A rule proves a faulty design at `bounds: {inputs: 1}`](bug-low-bounds-weaken-a-rule.md)
 - [Lowerings disproved correct designs](bug-lowerings-disprove-correct-designs.md)
@@ -452,9 +462,11 @@ beside an entry holds its experiment or its losing design.
 - [A row that enables a peer](bug-setup-row-of-peer.md)
 - [Early and late signals were proven](bug-signals-early-and-late.md)
 - [Snapshot sends null](bug-snapshot-sends-null.md)
+- [A snapshot of a large company could not be restored](bug-snapshot-with-foreign-classes.md)
 - [Stale unknown after new fact](bug-stale-unknown-after-new-fact.md)
 - [A comparison of strings in a resent call gave no verdict](bug-string-order-in-resent-call.md)
 - [`+1` and `attempt` load as constants](bug-typed-increment-and-attempt-are-constants.md)
+- [A repeated check that ended early crashed its run](bug-unfinished-minimization-crashes-the-run.md)
 - [A wait outlasted the retry window of its workflow](bug-wait-outlasts-retry-window.md)
 - [An operation with the wrong lock dropped out of `serialization`](bug-wrong-lock-name-is-no-peer.md)
 
@@ -520,6 +532,7 @@ beside an entry holds its experiment or its losing design.
 - [A repeated approval was confirmed and not saved](bug-repeated-approval-was-dropped.md)
 - [The report showed wrong verdicts and counts](bug-report-display.md)
 - [Bug: the rollout missed a merged pool, a switched topic of dead letters, and literals against a report](bug-rollout-misses-pools-and-dead-letters.md)
+- [The rollout check crashed on a workflow whose history changes its key](bug-rollout-of-two-histories.md)
 - [A component takes a reserved service in two publications](bug-service-taken-by-a-table.md)
 - [Bug: a check that did not finish hid its dependencies, and an accepted finding](bug-skipped-check-hides-dependencies.md)
 - [One step was taken for another](bug-step-pairing.md)
@@ -635,11 +648,14 @@ beside an entry holds its experiment or its losing design.
 - [The WAL relay stalls commits behind an upload into reused pages](bug-relay-stalls-on-reused-pages.md)
 - [The WAL relay stops both standbys without a fault](bug-relay-stops-both-standbys.md)
 - [An old server decided a new run, because a constant was not raised](bug-release-number-was-not-raised.md)
+- [Replaced files without a commit reverted the head](bug-replaced-files-without-a-commit.md)
 - [A table that is replaced during a verification counts as damage](bug-replaced-table-counts-as-damage.md)
 - [Restore ignored by postgres cluster](bug-restore-ignored-by-postgres-cluster.md)
+- [A restore ignored the revocations in its own log](bug-restore-ignored-own-revocations.md)
 - [A restore undoes a publication](bug-restore-undoes-publication.md)
 - [A store that was restored after its first start could not be rebuilt](bug-restored-store-could-not-be-rebuilt.md)
 - [A resumed leader restarted itself while only one standby lived](bug-resumed-leader-resigned-without-majority.md)
+- [A log that returned after an accepted loss did not bring its publications back](bug-returning-log-lacked-publications.md)
 - [A returning log replaced a newer head](bug-returning-log-undid-publication.md)
 - [A rolling move served two stores](bug-rolling-move-served-two-stores.md)
 - [A served report could change if its record was in doubt](bug-served-report-had-no-count.md)
