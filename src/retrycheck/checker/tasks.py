@@ -5,6 +5,9 @@ from retrycheck.slices.engines import SearchEngine, TaskResult
 from retrycheck.slices.results import LocalResult
 from retrycheck.slices.searches import ScenarioSearch, SearchResult, SearchTask
 
+# What a resumption does not repeat: a search, or the encoded result of a step of `memoize_step`.
+CompletedWork = SearchResult | bytes
+
 
 class PendingSearch(Value, frozen=True):
     """A check that spent its budget in `scenario_search`, whose key is `key`.
@@ -19,6 +22,6 @@ class PendingSearch(Value, frozen=True):
     engine: SearchEngine
     results: list[TaskResult]
     tasks: list[SearchTask]
-    completed_searches: dict[bytes, SearchResult]
+    completed_searches: dict[bytes, CompletedWork]
     search_seconds: float
     interim_result: LocalResult | None = None

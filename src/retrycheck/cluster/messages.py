@@ -13,12 +13,12 @@ from typing import Annotated
 
 import msgspec
 
-from retrycheck.checker.tasks import PendingSearch
+from retrycheck.checker.tasks import CompletedWork, PendingSearch
 from retrycheck.cluster.interfaces import WorkerInfo
 from retrycheck.schema.values import Value
 from retrycheck.slices.engines import TaskResult
 from retrycheck.slices.results import LocalResult, create_unknown, end_check_early
-from retrycheck.slices.searches import EngineName, SearchLimits, SearchResult, SearchTask
+from retrycheck.slices.searches import EngineName, SearchLimits, SearchTask
 
 HEARTBEAT_SECONDS = 1.0
 
@@ -26,7 +26,7 @@ _MAX_ERROR_LENGTH = 500
 # The upper bounds keep the scheduler's counts and estimates from overflowing.
 _Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 _Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
-_SEARCH_RESULT_DECODER = msgspec.msgpack.Decoder(SearchResult)
+_COMPLETED_WORK_DECODER = msgspec.msgpack.Decoder[CompletedWork](CompletedWork)
 
 # The second short slot lets a small run overtake the work of a large one.
 SHORT_SLOT_COUNT = 2
@@ -39,7 +39,7 @@ class Message(Value, frozen=True, tag=True, array_like=True):
 
 
 class CheckRequest(Value, frozen=True, array_like=True, gc=False):
-    """`task` is an encoded `CheckTask`, and each completed search an encoded `SearchResult`."""
+    """`task` is an encoded `CheckTask`, and each completed search an encoded `CompletedWork`."""
 
     task: msgspec.Raw
     completed_searches: dict[bytes, msgspec.Raw]
@@ -236,9 +236,9 @@ def encode_raw(value: object) -> msgspec.Raw:
     return msgspec.Raw(msgspec.msgpack.encode(value))
 
 
-def decode_completed_searches(request: CheckRequest) -> dict[bytes, SearchResult]:
+def decode_completed_searches(request: CheckRequest) -> dict[bytes, CompletedWork]:
     return {
-        key: _SEARCH_RESULT_DECODER.decode(result)
+        key: _COMPLETED_WORK_DECODER.decode(result)
         for key, result in request.completed_searches.items()
     }
 

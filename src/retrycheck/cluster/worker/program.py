@@ -5,12 +5,12 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
-from retrycheck.checker.tasks import PendingSearch
+from retrycheck.checker.tasks import CompletedWork, PendingSearch
 from retrycheck.cluster.credentials import Credentials
 from retrycheck.cluster.interfaces import CoreGroup, PartitionHost, WorkerEnvironment
 from retrycheck.slices.engines import SearchBudget, SearchEngine
 from retrycheck.slices.results import CheckTask, LocalResult
-from retrycheck.slices.searches import ScenarioSearch, SearchResult
+from retrycheck.slices.searches import ScenarioSearch
 
 _WARM_UP_UNITS = 10**6
 
@@ -37,7 +37,7 @@ class WorkerSettings:
 @dataclass(frozen=True)
 class WorkerProgram:
     run_check: Callable[
-        [CheckTask, Mapping[bytes, SearchResult], SearchBudget], LocalResult | PendingSearch
+        [CheckTask, Mapping[bytes, CompletedWork], SearchBudget], LocalResult | PendingSearch
     ]
     create_engine: Callable[[ScenarioSearch], SearchEngine]
     create_host: Callable[[WorkerEnvironment], PartitionHost]
