@@ -40,12 +40,14 @@ Raising the kernel's trial to six million states for all checks lost: 93 s becam
 
 ## What still stands in the way
 
-The cost of a request is polynomial, not linear: ten participants take over 93 s.
+The cost of a request is not linear: the three checks of one with ten participants take 120 s. That was 161 s before
+the choices of a source and the subjects of labels were computed only once.
 
 - The kernel's states grow as about N^4.7.
 - A faulty request has about one finding for each participant, and the kernel starts again for each.
 - Assigning the blame for each finding replays traces in Python: 4 to 17 s.
-- `idempotency` without facts takes the solver 30 s.
+- `idempotency` without facts takes the solver 40 s. One input needs 17 strategies, and two inputs need about 430,
+  one for each pair, although they share no row. A strategy that chooses each input's role by itself would not.
 
 A rule for compensations would remove all four for correct designs. A kernel that keeps its frontier when a finding is
 closed would remove the second.

@@ -46,7 +46,9 @@ With flows, 11,343 checks took 906 s in one process for each core, before these 
 | Checks of typed forms | 91 s |
 | Replays | about 50 s |
 
-The rows overlap. Real workers cost 6% more than this harness on a company of scale 0.15.
+The rows overlap. Afterwards the company took 749 s, with no check over 17 s or at a limit. The independent company
+took 423 s for 14,761 checks, with none over 15 s or at a limit, and 449 s more for 22 searches across services. Both
+figures include the changes to sagas and to the kernel. Real workers cost more: see cost-of-resumptions.md.
 
 Most of the remainder belongs to *faulty* wide handlers: after the first finding, the solver proves that there is no
 further one. Those proofs have no small core, and take about 1,400 propagations for each conflict.
@@ -64,3 +66,8 @@ further one. Those proofs have no small core, and take about 1,400 propagations 
 - The rules refuse an `on_error` that inserts or publishes, and compensations: 2 to 4 s of the solver for each.
 - A decision that is stored in a row which other inputs share takes 3 to 10 s.
 - A trial that reaches its limit is not resumed.
+- A check with resolved keys runs beside the plain one. Where neither is proven, it costs 107 s of the 749. Requesting
+  it only after a proof would save that, but would double the wait for the slowest proofs.
+- The solver lacks continuations. A wide operation that feeds a subscriber before its last write has only the kernel,
+  and one such check of a generated company still reaches the limit on states.
+- A list of four inputs, which resets a guard of a wide handler, can need over the solver's 150 million units.
