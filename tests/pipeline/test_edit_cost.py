@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import json
 import math
 import re
@@ -139,3 +140,10 @@ def test_lint_queries_of_an_edit_do_not_grow_with_the_company(monkeypatch):
     monkeypatch.setattr(forked_queries, "TRIAL_SECONDS", math.inf)
     small, large = (count_work(scale, "SUBSCRIBER")[0]["lint queries"] for scale in SCALES)
     assert large <= small
+
+
+def test_base_is_the_closest_plan_of_a_model_with_equal_topics():
+    model = ModelLoader().load(generate_company(5, 0.01, wide_share=0).files).model
+    base = list(planner.Planner("salt").iter_planning_steps(model, RunOptions()))[-1]
+    topics = {name: copy.copy(topic) for name, topic in model.topics.items()}
+    assert planner._count_changes(base, msgspec.structs.replace(model, topics=topics)) == (0, False)

@@ -555,7 +555,10 @@ def _build_draft(plan: RunPlan, name: str) -> _Draft:
 def _count_changes(plan: RunPlan, new: Model) -> tuple[int, bool]:
     """Return the number of declarations that differ or lack a plan, and whether facts differ."""
     old = plan.pruned.declared if plan.pruned else plan.index.model
-    count = len(old.services) - len(plan.services) + len(find_replaced_keys(old.topics, new.topics))
+    count = len(old.services) - len(plan.services)
+    # The loader creates an equal topic anew when it undoes an edit of it.
+    for name in find_replaced_keys(old.topics, new.topics):
+        count += old.topics.get(name) != new.topics.get(name)
     for name in find_replaced_keys(old.services, new.services):
         before, after = old.services.get(name), new.services.get(name)
         count += not (before and after and before.digest == after.digest)
