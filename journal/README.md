@@ -32,6 +32,7 @@ beside an entry holds its experiment or its losing design.
 - [A subscriber that only forwards its message hid most lints](forwarded-callees.md)
 - [A filter, a hand-written outbox or a tenant hid faults](common-designs.md)
 - [A count that faults reach got too few roots](bug-setup-that-needs-faults.md)
+- [A send that two jobs share hid a resend](bug-shared-send-hides-resend.md)
 - [What the further forms of a model cost](cost-of-the-forms.md)
 - [The cost of listing the facts that a proof needs](cost-of-dependent-facts.md)
 - [The growth of the lints](growth-of-the-lints.md)

@@ -37,7 +37,7 @@ They were planned in sequence by one planner, against a new planner for each.
 An operation that does not read a selector has no hazard of the split form, unless it shares a table with one that the form changes. Such a hazard existed only while an unrelated subscriber of its topic had a selector, and compared
 a step with its own copy. A topic with declared `messages` is linted as before.
 
-Two copies that both make one send are not compared for `resend` either: the message that selects a copy does not change on a retry. On the company with flows of seed 9501, those queries fell from 10.7 to 2.7 s, and their hazards from 44 to 6.
+Two copies that both make one send are not compared for `resend` either: the message that selects a copy does not change on a retry. On the company with flows of seed 9501, those queries fell from 10.7 to 2.7 s, and their hazards from 44 to 6. That exemption [proved a double payout](bug-shared-send-hides-resend.md), and is narrower now.
 
 ## Options that lost
 

@@ -228,5 +228,7 @@ def list_resend_targets(shared_steps, paying_steps, cancelling_steps):
 def test_send_that_two_copies_share_is_no_resend():
     send = {"publish": "charges", "values": {"id": "fresh()", "order_id": "input.order_id"}}
     release = [set_total("copies", "0")]
-    assert list_resend_targets([send], release, []) == set()
+    note = {"call": "psp", "key": ["note", "input.id"], "bookkeeping": True}
+    assert list_resend_targets([send, *release], [note], []) == set()
+    assert list_resend_targets([send], release, []) == {"psp"}
     assert list_resend_targets([], [send, *release], [send]) == {"psp"}

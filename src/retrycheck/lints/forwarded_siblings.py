@@ -27,7 +27,7 @@ from retrycheck.model.steps import (
     get_expressions,
     get_step_target,
 )
-from retrycheck.model.type_channels import remove_type_suffixes
+from retrycheck.model.type_channels import is_forwarded, remove_type_suffixes
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.skipped_work import can_do_work
@@ -42,7 +42,7 @@ def iter_forwarded_siblings(
         yield from _iter_shared_keys(relations, profile, name, topic)
     for channel, sends in profile.footprints[name].sends.items():
         peers = profile.subscribers.get(channel.name, ()) if channel.is_topic else ()
-        for peer in filter(_is_forwarded, peers):
+        for peer in filter(is_forwarded, peers):
             yield from _iter_erasures(relations, profile, name, sends[0], peer)
 
 
@@ -50,9 +50,9 @@ def _iter_shared_keys(
     relations: Relations, profile: ServiceProfile, name: str, topic: str
 ) -> Iterator[Hazard]:
     for tester, hazard in iter_null_keys(relations, profile, name, topic):
-        if _is_forwarded(name) or _is_forwarded(tester):
+        if is_forwarded(name) or is_forwarded(tester):
             yield hazard
-    for external in sorted(profile.footprints[name].externals) if _is_forwarded(name) else ():
+    for external in sorted(profile.footprints[name].externals) if is_forwarded(name) else ():
         if other := relations.key_collisions.get(topic, {}).get((name, external)):
             yield create_collision_hazard(name, other, external)
 
@@ -86,7 +86,7 @@ def _iter_shared_marks(
 ) -> Iterator[Hazard]:
     flow = profile.get_data_flow(name)
     for peer in profile.subscribers[topic]:
-        if peer == name or not (_is_forwarded(name) or _is_forwarded(peer)):
+        if peer == name or not (is_forwarded(name) or is_forwarded(peer)):
             continue
         tables = set(_iter_shared_targets(profile, flow, profile.get_data_flow(peer)))
         for work in (step for step in flow.steps if can_do_work(step, relations.externals)):
@@ -98,11 +98,6 @@ def _iter_shared_marks(
                     "handler a row of its own, or let one of the two send the input of the other."
                 )
                 yield Hazard(name, "owns_marks", target, reason)
-
-
-def _is_forwarded(name: str) -> bool:
-    """Such a copy has the qualified name of its caller as a suffix."""
-    return "." in name.removeprefix(remove_type_suffixes(name))
 
 
 def _iter_shared_targets(profile: ServiceProfile, flow: DataFlow, peer: DataFlow) -> Iterator[str]:

@@ -109,7 +109,7 @@ from retrycheck.model.steps import (
     get_step_target,
     iter_steps,
 )
-from retrycheck.model.type_channels import list_message_types, remove_type_suffixes
+from retrycheck.model.type_channels import is_forwarded, list_message_types, remove_type_suffixes
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.relays import list_source_channels
@@ -276,7 +276,7 @@ class _Resends:
             cause = f"If {sender.name} sends to {target}, the first send can have taken effect"
             for first in firsts:
                 is_candidate = successor.is_timed or _can_repeat(first, second)
-                if not is_candidate or _are_shared_by_copies(first, second):
+                if not is_candidate or _are_shared_by_copies(first, second, row.table):
                     continue
                 if successor.is_timed:
                     originals, repeats = self._map_timed_work(write, first, second)
@@ -460,14 +460,20 @@ def _passes_row(work: Work, row: Row) -> bool:
     return any(isinstance(instance.step, Write) and instance.get_row() == row for instance in path)
 
 
-def _are_shared_by_copies(first: StepInstance, second: StepInstance) -> bool:
+def _are_shared_by_copies(first: StepInstance, second: StepInstance, table: str) -> bool:
     """Tell whether a selector has copied one operation for these sends, and each copy has both.
 
-    They are then sends of two inputs of one job, which this lint never compares. Two types of
-    declared `messages` count as different jobs.
+    They are then sends of two inputs of one job, which this lint never compares. A copy with a
+    statement of its own on `table` is another job, which can resend by a shared step. So is each
+    type of declared `messages`, and each copy of a callee for a subscriber that forwards.
     """
     one, other = first.attempt, second.attempt
     if one.name == other.name or remove_type_suffixes(one.name) != remove_type_suffixes(other.name):
+        return False
+    own, others = (
+        {s.index for s in a.flow.steps if get_step_target(s) == table} for a in (one, other)
+    )
+    if own != others or is_forwarded(one.name) or is_forwarded(other.name):
         return False
     topic = one.operation.topic
     if topic and list_message_types(one.relations.topics[remove_type_suffixes(topic)]):

@@ -56,6 +56,11 @@ def remove_type_suffixes(text: str) -> str:
     return _TYPE_SUFFIX.sub("", text) if _DELIMITER in text else text
 
 
+def is_forwarded(name: str) -> bool:
+    """Tell whether `name` is that of a callee's copy, whose suffix is its qualified caller."""
+    return "." in name.removeprefix(remove_type_suffixes(name))
+
+
 def format_type_suffixes(text: str) -> str:
     """Return `text` with each generated name as in `commands[pay]`."""
     return _TYPE_SUFFIX.sub(r"[\1]", text)
