@@ -30,6 +30,8 @@ Each gain is that of the lint itself. "At 60" is a model of one shape with 60 op
 | `stale-projection` | an invocation of each subscriber for each publisher | two services for each form of store | an edit of a subscriber repeats no publisher |
 | `sibling-payment`, and the shared failures of `double-route` | each subscriber traced each sibling | records of each subscriber's work, traced again only for the pair that is next | independent: 43 to 6, with the forms' reuse. Shared failures at 60: 21.6 to 0.4 |
 | `double-route` | all subscribers that call a common provider | only those with equal literals in the key | at 60: 1.3 to under 0.03. Most work of a query 29,000 to 5,700, by reading a topic at once |
+| `double-route` | the works and the path of a step again for each pair | once for each traced step; paths are compared before arguments | the independent company at a quarter of its size, an edit of a callee: 25.6 to 19.5 |
+| `double-route` | each subscriber on a common target | first only those that send further (`comparable_sends.py`); two different messages rule out all others | that edit: 19.5 to 16.9. Seed 7: 14.1 to 11.3, and 28% fewer reads. None in seed 1, tangled or flows |
 | `resend`, senders of a swept row | all subscribers for each sender, and the successors for each path through relays | one decision for each shape of input, and a derived relation for each sender that is left | a fifth of the independent company, with sweepers added: 127 to 2.1, without a limit on work |
 | `resend`, to the same topic | all subscribers twice | those without a permanent key | at 60: 0.8 to under 0.03 |
 | `remote-read` and the others with contenders | each caller of a writer | two of each class of accesses | at 60: 0.24 to under 0.03 |
@@ -62,12 +64,18 @@ for [a cycle that the old search missed](bug-cycle-behind-second-path.md). `test
 |---|---|
 | A derived relation for each sender of a swept row, alone | No limit any more, but 38 s cold and 25 s in an edit: the paths through relays remained. The shapes removed them |
 | Trace the second route lazily, and the first for each target ([patch](growth-of-the-lints-lazy-pairs.patch)) | 3.7 s against 3.0 for `double-route`, no fewer reads in the company with flows, and other operations in three reasons |
+| The same, in the exact order of the old trace | flows: 5.9 s against 4.2, and 53,837 reads against 9,306 |
+| Skip the pairs of two copies of one handler | Other hazards, and no gain, as the copies do branch on their selector |
+| One shared trace from a stand-in publisher, for all pairs of messages with values of one shape | Equal hazards, but 17.5 s against 17.9 and 12.3 against 11.9. Why it pruned so little was not found |
+| `comparable_sends.py` in `resend` | It never applied in the independent company |
 | Join the guards of a cycle field by field | Not built: it can add hazards. A disjunction that merges terms with one different field is exact |
 
 ## What stands in the way
 
 - A trace is bounded by the 1,000 deliveries of a wide message, and not by a summary. `double-route` and the records of a forwarder still trace each subscriber on which they can find a repeat. An edit of a subscriber
   far downstream repeats up to 100 such queries: 3 of 60 independent edits took 12 to 21 s, which the forks share.
+- Each form of the model, and each copy of a handler in the split form, repeats those traces. With a selector of four values (independent seed 7), a cold plan took 221 and a mean edit 6.9, before the last two changes to `double-route`.
+- A query reads a subscriber's whole operation. So an unused column or field of a subscriber of a busy topic repeats the same traces, 13 s in the independent company. A summary of each subscriber's work, in terms of its input, would stop that.
 - `dropped-retry`, `fallback`, `repeated-transition`, `loop-send` and `ignored-decline` still visit each subscriber of a topic, for the operations that have their pattern. None took 0.1 s of a mean edit.
 - The closures over channels (`map_field_sources`, `_close_channel`, the upstream flows) are one search for each start. In the tangled company they are 0.4 s of a mean edit. One closure for each component needs derived relations that can read each other.
 - The depth of calls, the operations on one table and the sends of one handler are quadratic, as each is compared with the others: 0.7 to 0.9 s at 60. Eighteen copies of a sweeper and its peers on one table still take over 10 s in `resend`.

@@ -8,6 +8,7 @@ import pytest
 
 from retrycheck.graphs import iter_components
 from retrycheck.lints import (
+    comparable_sends,
     contenders,
     double_routes,
     early_reads,
@@ -94,6 +95,7 @@ def iter_replicated_models(pattern):
 def test_reductions_keep_the_hazards_of_replicated_models(monkeypatch, pattern):
     models = list(iter_replicated_models(pattern))
     monkeypatch.setattr(contenders, "MIN_GROUPED_COUNT", 0)
+    monkeypatch.setattr(comparable_sends, "MIN_TARGET_COUNT", 0)
     monkeypatch.setattr(work_targets, "_MAX_LOOKUP_COUNT", 0)
     reduced = list(map(find_hazards, models))
     disable_reductions(monkeypatch)

@@ -13,6 +13,7 @@ from typing import Any
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.footprints import Channel, get_output_channel, is_send
 from retrycheck.lints.attempts import Attempt, OpaqueValue, StepInstance, TracedValue
+from retrycheck.lints.comparable_sends import select_comparable_targets
 from retrycheck.lints.fan_out import (
     WORK_LEVEL,
     can_fan_out,
@@ -104,7 +105,8 @@ def _iter_own_routes(relations: Relations, profile: ServiceProfile, name: str) -
             continue
         if have_different_sends(first, second):
             continue
-        if not (targets := select_common_targets(first, second, failed, is_relayed=True)):
+        targets = select_common_targets(first, second, failed, is_relayed=True)
+        if not (targets := select_comparable_targets(first, second, targets)):
             continue
         # A topic costs an attempt of each subscriber, so a call is followed first.
         works = {}

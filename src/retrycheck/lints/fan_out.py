@@ -135,11 +135,12 @@ def map_relayed_work(
     starts: Iterable[StepInstance], targets: frozenset[Target] | None = None
 ) -> dict[Hashable, list[Work]]:
     """Return the work of `starts` and of the receivers of their input, or raise `FanOutError`."""
+    return map_work(iter_all_sites(starts, passes_input, targets, True, list_work_sites), targets)
 
-    def is_followed(site: StepInstance) -> bool:
-        return site.attempt.source is None or is_relay(site)
 
-    return map_work(iter_all_sites(starts, is_followed, targets, True, list_work_sites), targets)
+def passes_input(site: StepInstance) -> bool:
+    """Tell whether `map_relayed_work` follows the receivers of `site`."""
+    return site.attempt.source is None or is_relay(site)
 
 
 @derive_relation()

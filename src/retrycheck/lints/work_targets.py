@@ -74,6 +74,24 @@ def list_working_subscribers(
     return sorted({name for target in targets for name in subscribers.get(target, ())})
 
 
+def list_forwarding_subscribers(
+    relations: Relations, topic: str, targets: frozenset[Target], is_relayed: bool
+) -> list[str]:
+    """Return the subscribers of `topic` whose receivers can lead to work on one of `targets`."""
+    reached = _map_forwarded_targets(relations, topic, is_relayed)[None]
+    return sorted(name for name, each in reached.items() if not each.isdisjoint(targets))
+
+
+def collect_own_targets(site: StepInstance) -> frozenset[Target]:
+    return _summarize_site(site).targets
+
+
+def iter_receiver_targets(site: StepInstance, is_relayed: bool) -> Iterator[frozenset[Target]]:
+    """Yield for each output of `site` the targets of the own steps of its receivers."""
+    for channel in _iter_outputs(site):
+        yield _summarize_receivers(site.attempt.relations, channel, is_relayed)[None].targets
+
+
 @memoize_by_site
 def _summarize_site(site: StepInstance) -> _Summary:
     return _summarize_sites([site])
@@ -165,6 +183,18 @@ def _group_by_target(
         for target in targets:
             groups[target].append(name)
     return dict(groups)
+
+
+@derive_relation(level=3)
+def _map_forwarded_targets(
+    relations: Relations, topic: str, is_relayed: bool
+) -> Mapping[None, dict[str, frozenset[Target]]]:
+    reached = {
+        name: _close_summary(relations, _Summary(frozenset(), outputs), is_relayed)
+        for name in list_subscribers(relations, topic)
+        if (outputs := _summarize_work(relations, name, is_relayed)[None].outputs)
+    }
+    return {None: {name: targets for name, targets in reached.items() if targets}}
 
 
 @derive_relation(level=3)
