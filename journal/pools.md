@@ -36,6 +36,25 @@ leaf 0.3 to 1 ms of Python. So a faster kernel could gain a factor of two or thr
 | Symmetric inputs are sorted by an amount | `hot_credit_limit` from over 3,000 leaves to 1,315 |
 | Longer blocks | None for race freedom, where the monitored attempt is the cause. |
 | Above 12 attempts, each engine gets a short turn before either gets a long one (`checker/layers.py`) | `transfer` race freedom goes to the solver, and `hot_credit_limit` (35 s in the solver) stays in the kernel. |
+| The further findings of a disproven obligation get a million units of work | `webhook_bug` from the deadline of 60 s on five cores to 14 s, `checkout_bug` from over 30 s to 9 s |
+| The solver's first turn is ten times as long for race freedom | `wallet_payout` race freedom from over 15 s to 12 s. Two models are all the evidence for it. |
+
+## Results
+
+All 19 hot operations of `benchmarks/` and the three of an independently written company end in at most 4.5 s with default options, and 14 s with `--no-rules`.
+`hot_credit_limit` takes 4.5 and 14 s, `hot_dock_assignment` 0.1 and 8.4 s, `hot_ordered_meter` 0.1 and 4.4 s, and `hot_ordered_scans` 0.1 and 0.7 s.
+
+The new ones, with default options, in seconds of wall time on five cores that other work shared (load 45 to 65 on 32 cores):
+
+| Held back | First run | Last run | | Tuned | Last run |
+|---|---|---|---|---|---|
+| `coupon` | 15 | 16 | | `stock_reserve` | 1.4 |
+| `auction` | 17 | 16 | | `ordered_ledger` | 4.1 |
+| `usage_invoice` | 43 | 59 | | `lease_export` | 7.8 |
+| `webhook_bug` | the deadline of 60, with all verdicts | 20, after tuning | | `refund_peer`, `checkout_bug`, `transfer` | 9.3 to 9.5 |
+| `gift_card` | race freedom open at 60 | still open after 245 CPU-seconds | | `subscription_events` | 11 |
+
+`wallet_payout` takes 17 CPU-seconds, and `sweeper` had eight of its nine verdicts after 45. So one held-back model in five misses 100 s there, and none meets 10 s. No run had eight idle cores.
 
 ## What the long differential test found
 
@@ -49,5 +68,7 @@ No verdict differed, but about 1% of random handlers had a pooled search that ra
 ## What remains
 
 - A poller that continues an operation (`sweeper`): the order in which its inputs arise is part of the core.
-- Race freedom of an attempt that rests with locks (`wallet_payout`): it has about 1,000 variants, and each is a core.
+- Race freedom of an attempt that rests with locks (`wallet_payout`, `gift_card`): it has about 1,000 variants, and each is a core. In `gift_card`
+  the sums of four amounts multiply that by thousands of leaves, and Python takes 40% of the time.
+- Ordering (`usage_invoice`): the exact search decides its large leaves.
 - The further findings of a disproven obligation are often incomplete at these bounds, since a pooled search cannot find one.
