@@ -65,6 +65,33 @@ def iter_slow_steps(self, model, options):
 
 Planner.iter_planning_steps = iter_slow_steps
 """
+# A planner that has no plan with the service `merged` computes for as long as the gate file exists.
+# It logs each such plan that it begins and completes.
+WIDE_MERGE = """
+from retrycheck.planner.planner import Planner
+from retrycheck.service.planner import slots
+
+slots.EXCLUSIVE_SECONDS, iter_planning_steps, plans = 0.5, Planner.iter_planning_steps, []
+
+def log_event(event):
+    with open({log_path!r}, "a") as log:
+        print(event, file=log)
+
+def iter_wide_steps(self, model, options):
+    if "merged" in model.services and not plans:
+        log_event("begun")
+        try:
+            while os.path.exists({gate_path!r}):
+                sum(range(100_000))
+                yield None
+        except GeneratorExit:
+            log_event("stopped")
+            raise
+        plans.append(log_event("completed"))
+    yield from iter_planning_steps(self, model, options)
+
+Planner.iter_planning_steps = iter_wide_steps
+"""
 PAUSE_TEMPLATE = """
 async def keep_template(*_):
     pass
@@ -474,6 +501,46 @@ def test_run_that_loses_every_planner_continues_on_a_fork_of_the_template(deploy
     server.gate_path.unlink()
     assert_proven(server.client, run_id)
     assert server.count_cold_loads() == 1
+
+
+@pytest.mark.parametrize("is_merge_cancelled", [False, True], ids=["finished", "cancelled"])
+def test_wide_merge_is_planned_once(sqlite_deployment, tmp_path, is_merge_cancelled):
+    log_path, gate_path = tmp_path / "plans", tmp_path / "gate"
+    for path in (log_path, gate_path):
+        path.touch()
+    prelude = WIDE_MERGE.format(log_path=str(log_path), gate_path=str(gate_path))
+    server = LoggedServer(sqlite_deployment, tmp_path / "server").start(prelude)
+    sqlite_deployment.start_workers(server.node)
+    client, files = server.client, create_large_files()
+    assert_proven(client, base_id := client.submit_run(files).id)
+    server.wait_for_forks()
+
+    def count_events(event):
+        return log_path.read_text().split().count(event)
+
+    merged = files | create_unique_files("merged")
+    merge_id = client.submit_run(merged).id
+    wait_until(lambda: count_events("begun") == 1)
+    edit_ids = [
+        client.submit_run(merged | {f"edit{index}.yaml": b"{}"}, base=merge_id).id
+        for index in range(2 * PLANNER_COUNT)
+    ]
+    # Neither a run without the merge nor a cancelled one waits for it.
+    assert_proven(client, client.submit_run(create_large_files(), base=base_id).id)
+    client.cancel_run(cancelled_id := edit_ids.pop())
+    assert get_causes(client.wait_for_report(cancelled_id)) == ["cancelled"] * 2
+    wait_until(lambda: count_events("begun") - count_events("stopped") == 1)
+    if is_merge_cancelled:
+        client.cancel_run(merge_id)
+        assert get_causes(client.wait_for_report(merge_id)) == ["cancelled"] * 2
+    gate_path.unlink()
+
+    for run_id in edit_ids:
+        assert_proven(client, run_id)
+    if not is_merge_cancelled:
+        assert_proven(client, merge_id)
+        assert count_events("completed") == 1
+    assert get_metric(server.node.url, "retrycheck_planner_failures_total") == 0
 
 
 def test_wide_runs_leave_the_planners_to_small_runs_of_the_same_submitter(

@@ -141,7 +141,9 @@ class RunExecution:
                 if lease.details.base is not None:
                     self._head_manifest = await heads.read_manifest(lease.details.base)
                 self.size = await measure_size(manifests, lease.manifest)
-                outcome = await self._execute_attempts(planners, lease.options, damaged_digests)
+                outcome = await self._execute_attempts(
+                    planners, manifests, lease.options, damaged_digests
+                )
         finally:
             self.is_transferable = False
             self._finish_planning()
@@ -247,13 +249,19 @@ class RunExecution:
         )
 
     async def _execute_attempts(
-        self, planners: PlannerPool, options: RunOptions, damaged_digests: frozenset[bytes]
+        self,
+        planners: PlannerPool,
+        manifests: ManifestIndex,
+        options: RunOptions,
+        damaged_digests: frozenset[bytes],
     ) -> Outcome:
         while self._overrun_count < _FAILED_OVERRUN_COUNT:
             attempt = self._attempt = asyncio.timeout(None)
             try:
                 async with attempt:
-                    return await self._execute_on_planner(planners, options, damaged_digests)
+                    return await self._execute_on_planner(
+                        planners, manifests, options, damaged_digests
+                    )
             except TimeoutError:
                 if not attempt.expired():
                     raise
@@ -286,7 +294,11 @@ class RunExecution:
             self._attempt.reschedule(0)
 
     async def _execute_on_planner(
-        self, planners: PlannerPool, options: RunOptions, damaged_digests: frozenset[bytes]
+        self,
+        planners: PlannerPool,
+        manifests: ManifestIndex,
+        options: RunOptions,
+        damaged_digests: frozenset[bytes],
     ) -> Outcome:
         is_long = self.lease.deadline_seconds > DEFAULT_DEADLINE_SECONDS and not self._overrun_count
         lease, restart, wait_start_time = self.lease, self._restart_attempt, time.monotonic()
@@ -295,12 +307,14 @@ class RunExecution:
             *(lease.manifest, self.size, lease.submitter, end_time, restart),
             is_wide=self._is_wide,
             is_base=self._is_base(),
+            has_ended=self._has_ended,
         )
         is_isolated = self._is_isolated() or self._overrun_count > 0
         may_fork = self._may_use_memos()
         async with planners.use_planner(call, is_isolated, is_long, may_fork) as assignment:
 
             def finish_planning() -> None:
+                assignment.has_plan = True
                 assignment.finish_planning()
                 self._finish_planning()
 
@@ -310,7 +324,9 @@ class RunExecution:
             self._planner = assignment.planner
             self.timer.start_phase("planner_call")
             request = self._build_request(options, damaged_digests)
-            request = replace(request, may_fork=planners.has_cores_for_forks(assignment.slot))
+            request = replace(request, may_fork=planners.has_cores_for_forks(assignment))
+            if call.is_base:
+                planners.share_base(assignment, StoredModel(lease.manifest, options), manifests)
             enforcement = asyncio.create_task(self._enforce_deadline(assignment.planner))
             try:
                 outcome = await assignment.planner.execute_run(request, finish_planning)

@@ -31,6 +31,7 @@ class PlannerWarmer:
     async def _find_recent_model(self) -> tuple[StoredModel | None, int]:
         """Also return its size."""
         model = await self._database.run(Mode.UNCONFIRMED, find_recent_model)
+        model = self._planners.wide_bases.adopted or model
         size = await measure_size(self._coordinator.manifests, model.manifest) if model else 0
         return model, size
 

@@ -42,14 +42,18 @@ class BaseFollower:
         """
         slot = next((each for each in self._supply.slots if each.planner is planner), None)
         base = self._supply.base if self._has_failed else self._base
-        if not (slot and slot.warm_size and base) or slot.assignments:
+        if (
+            not (slot and slot.warm_size and base)
+            or slot.assignments
+            or self._supply.adoption_count
+        ):
             return
         if manifest != base.manifest and is_edit_of(manifest, base.manifest):
             await self._preload_base(slot, base)
 
     def _start_preloads(self) -> None:
         """A planner that has loaded another base since `_base_time` may be ahead."""
-        if (base := self._base) is None or self._has_failed:
+        if (base := self._base) is None or self._has_failed or self._supply.adoption_count:
             return
         slots = [
             slot

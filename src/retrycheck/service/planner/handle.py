@@ -71,6 +71,7 @@ class Planner:
         self.progress: dict[str, CheckProgress] = {}
         self.monitor = ProcessMonitor(process)
         self.get_limits: Callable[[], PlannerLimits] = compute_limits
+        self.has_low_priority = False
         self._process = process
         self._sockets = sockets
         self._channel = channel
@@ -112,7 +113,15 @@ class Planner:
             return int(self._process.memory_full_info().uss)
         return 0
 
+    def measure_cpu_seconds(self) -> float:
+        """Return the user time of the process and of its forks that have ended."""
+        with contextlib.suppress(psutil.Error):
+            times = self._process.cpu_times()
+            return float(times.user + times.children_user)
+        return 0.0
+
     def lower_priority(self) -> None:
+        self.has_low_priority = True
         with contextlib.suppress(psutil.Error):
             self._process.nice(self._process.nice() + _NICENESS_INCREMENT)
 

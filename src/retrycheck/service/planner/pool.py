@@ -16,9 +16,12 @@ from collections.abc import AsyncIterator
 from retrycheck.service.planner.backend import PlannerBackend
 from retrycheck.service.planner.following import BaseFollower
 from retrycheck.service.planner.sizes import count_new_pages, is_cold, is_edit_of
-from retrycheck.service.planner.slots import LONG_RUN_FACTOR, Assignment, PlannerCall, Slot
+from retrycheck.service.planner.slots import LONG_RUN_FACTOR, Assignment, PlannerCall
 from retrycheck.service.planner.supply import PlannerSupply
+from retrycheck.service.planner.wide_bases import WideBases
 from retrycheck.service.planner.wide_runs import WideRuns
+from retrycheck.service.storage.manifests import ManifestIndex
+from retrycheck.service.storage.runs import StoredModel
 from retrycheck.service.tasks import TaskSet
 
 _WIDE_RUNS_PER_PLANNER = 2
@@ -44,6 +47,9 @@ class PlannerPool:
         self._long_isolation_slots = asyncio.Semaphore(planner_count)
         self._tasks = TaskSet()
         self.follower = BaseFollower(self.supply, self._tasks)
+        # Those of the shared planners and of the wide runs.
+        self._assignments: set[Assignment] = set()
+        self.wide_bases = WideBases(self.supply, self._assignments, self._waiters.values)
 
     async def start(self) -> None:
         await self.supply.start()
@@ -65,9 +71,20 @@ class PlannerPool:
         sizes = [slot.assigned_size for slot in self.supply.slots]
         return sum(is_cold(size, max(sizes)) for size in sizes) or int(self._are_all_loading())
 
-    def has_cores_for_forks(self, slot: Slot) -> bool:
-        """Forks shorten one run, but they repeat work, which a busy server cannot afford."""
-        if slot.is_loading_cold or not slot.warm_size:
+    def share_base(
+        self, assignment: Assignment, model: StoredModel, manifests: ManifestIndex
+    ) -> None:
+        if assignment in self._assignments and not assignment.planner.has_low_priority:
+            self._tasks.start_task(self.wide_bases.share_base(assignment, model, manifests))
+
+    def has_cores_for_forks(self, assignment: Assignment) -> bool:
+        """Forks shorten one run, but they repeat work, which a busy server cannot afford.
+
+        It can for a base, because the later runs wait for one that needs forks.
+        """
+        slot = assignment.slot
+        is_shared = assignment.call.is_base and not assignment.planner.has_low_priority
+        if slot.is_loading_cold or not slot.warm_size or is_shared:
             return True
         busy_count = self._count_planning_slots() + self._wide_runs.count_runs()
         is_idle = busy_count <= max(self.planner_count // 2, 1)
@@ -102,6 +119,9 @@ class PlannerPool:
                 if is_wide:
                     slot.planner.lower_priority()
                 assignment = Assignment(slot, call)
+            if not is_isolated:
+                self._assignments.add(assignment)
+                resources.callback(self._assignments.remove, assignment)
             resources.callback(self._assign_planners)
             resources.callback(assignment.close)
             yield assignment
@@ -131,6 +151,7 @@ class PlannerPool:
             ):
                 suitable = slots
             free = [slot for slot in suitable if slot.can_start_call(call)]
+            free = [slot for slot in free if self.wide_bases.can_use_planner(call, slot)]
             if self._count_planning_slots() >= self.planner_count:
                 free = [slot for slot in free if slot.planning or slot.is_computing]
             if free and not future.done():
@@ -209,7 +230,9 @@ class PlannerPool:
         slot, template = wide.slot, self.supply.template
         end_time = wide.start_time + LONG_RUN_FACTOR * slot.exclusive_seconds
         try:
-            while slot.assignments and (not wide.is_planning or time.monotonic() < end_time):
+            while self.wide_bases.is_shared(wide) or (
+                slot.assignments and (not wide.is_planning or time.monotonic() < end_time)
+            ):
                 await asyncio.sleep(_POLL_SECONDS)
             if (
                 not slot.assignments

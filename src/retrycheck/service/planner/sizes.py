@@ -8,7 +8,7 @@ import contextlib
 from retrycheck.service.errors import RequestError
 from retrycheck.service.planner.snapshots import MIN_MODEL_BYTES
 from retrycheck.service.storage.blobs import DIGEST_BYTES, split_digests
-from retrycheck.service.storage.manifests import ManifestIndex, VerifiedFiles
+from retrycheck.service.storage.manifests import ManifestIndex, StoredFile, VerifiedFiles
 from retrycheck.service.storage.transactions import DamagedDataError, StoreError
 
 SMALL_PAGE_COUNT = 7
@@ -31,6 +31,13 @@ async def measure_size(manifests: ManifestIndex, manifest: bytes) -> int:
     with contextlib.suppress(RequestError, StoreError, DamagedDataError):
         return compute_size(await manifests.read_files(manifest))
     return 0
+
+
+async def read_stored_files(manifests: ManifestIndex, manifest: bytes) -> dict[str, StoredFile]:
+    """Return no file if the store fails. The planner that reads the files reports that."""
+    with contextlib.suppress(RequestError, StoreError, DamagedDataError):
+        return (await manifests.read_files(manifest)).list_files()
+    return {}
 
 
 def compute_size(files: VerifiedFiles) -> int:

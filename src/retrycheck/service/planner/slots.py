@@ -29,7 +29,8 @@ class PlannerCall(NamedTuple):
     """`submitter` is `None` for the service's own calls. A run's deadline ends by `end_time`.
 
     `restart` makes a run leave its planner and ask for another, with its argument as `is_wide`.
-    Later runs are likely to be edits of a model that `is_base`.
+    Later runs are likely to be edits of a model that `is_base`. A run `has_ended` once it is
+    cancelled or past its deadline.
     """
 
     manifest: bytes
@@ -39,6 +40,7 @@ class PlannerCall(NamedTuple):
     restart: Callable[[bool], None] | None = None
     is_wide: bool = False
     is_base: bool = False
+    has_ended: Callable[[], bool] = lambda: False
 
 
 @dataclass(eq=False)
@@ -134,6 +136,8 @@ class Assignment:
     ) -> None:
         self.slot, self.planner, self.call = slot, slot.planner, call
         self.start_time, self.is_planning = time.monotonic(), True
+        # Whether the planner has reported a complete plan, which a run that ends early lacks.
+        self.has_plan = False
         self._report_planned = report_planned
         slot.assignments.add(self)
         slot.last_manifest = call.manifest if call.size else slot.last_manifest

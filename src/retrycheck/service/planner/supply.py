@@ -71,6 +71,8 @@ class PlannerSupply:
         self.slots: list[Slot] = []
         self.template: Slot | None = None
         self.base: StoredModel | None = None
+        # The calls of `adopt_base` in progress, during which no planner should load a base.
+        self.adoption_count = 0
         self._backend = backend
         self._report_free = report_free
         self._next_base_time = 0.0
@@ -199,7 +201,8 @@ class PlannerSupply:
             (each for each in sources if not _is_bloated(each, _MAX_PROMOTED_LIMIT_FRACTION)), None
         )
         is_new_base = model != self.base
-        if not (is_new_base or is_bloated or source) or start_time < self._next_base_time:
+        is_paused = start_time < self._next_base_time or self.adoption_count
+        if not (is_new_base or is_bloated or source) or is_paused:
             return
         # A successor that starts afresh shares no page with the other planners.
         if measure_free_fraction() < _MIN_FREE_FRACTION or (
@@ -209,7 +212,8 @@ class PlannerSupply:
         successor = await _fork_slot(source) if source and not is_bloated else None
         successor = successor or await self.create_slot(may_fork=not is_bloated)
         try:
-            if successor and await self.preload_model(successor, model, size):
+            # `adopt_base` may have replaced the template meanwhile.
+            if await self.preload_model(successor, model, size) and self.template is template:
                 self._replace_template(successor, model)
                 successor = None
         finally:
@@ -225,6 +229,24 @@ class PlannerSupply:
             is_current = slot.base_time > start_time or slot.base_manifest == model.manifest
             if is_bloated or not is_current:
                 await self._replace_slot(slot)
+
+    async def adopt_base(self, source: Slot, model: StoredModel) -> bool:
+        """Replace the template and the other planners with forks of `source`, which has `model`."""
+        if _is_bloated(source) or measure_free_fraction() < _MIN_FREE_FRACTION:
+            return False
+        self.adoption_count += 1
+        try:
+            if (successor := await _fork_slot(source)) is None:
+                return False
+            for slot in (source, successor):
+                slot.base_manifest, slot.base_time = model.manifest, time.monotonic()
+            self._replace_template(successor, model)
+            for slot in sorted(self.slots, key=lambda each: len(each.assignments)):
+                if slot is not source:
+                    await self._replace_slot(slot)
+            return True
+        finally:
+            self.adoption_count -= 1
 
     def _replace_template(self, successor: Slot | None, base: StoredModel | None) -> None:
         if self.template:
