@@ -38,12 +38,12 @@ class _RecordingSearch(tasks.TaskSearch):
 
     region = trace = None
 
-    def _finish_leaf(self, leaf, trail):
+    def _finish_leaf(self, leaf, trail, pooled_count):
         equalities = [
             self._space.table.add_equality([pair], True) for pair in leaf.substitution.items()
         ]
         self.region, self.trace, self._violation = equalities + trail, self._violation, None
-        super()._finish_leaf(leaf, trail)
+        super()._finish_leaf(leaf, trail, pooled_count)
 
 
 def _get_outcome(summary, is_violated):
