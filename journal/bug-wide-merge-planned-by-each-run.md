@@ -15,7 +15,8 @@ run, or has used as much CPU time with its forks.
 
 - The runs that contain all of its changed files wait, and those that began after it start again.
   Other runs, cancelled ones and overdue ones go on.
-- A base may always use forks for its lints, and keeps its priority for up to 100 s.
+- A base may always use forks for its lints, and keeps its planner and its priority for up to 100 s.
+  A first version restarted it when other wide runs had taken all room, and then shared nothing.
 - When its plan is complete, a fork of its planner becomes the template, and the pool is replaced
   with forks of that. Until the store lists the run as finished, it counts as the latest base.
 
@@ -31,3 +32,14 @@ again is not recognized, and plans the merge itself. Edits that are wide by them
 in that company: at a quarter of its size, 12 of 37 edits planned for over 5 CPU-seconds before
 `e4ccd1e4`, mostly in the lints `double-route` and `resend`. The model of both releases repeats the
 same queries, and so doubles the cost of an edit that has a rollout.
+
+**Measured** on a quarter of that company, 46 pull requests, 7 cores of a machine at a load of 60 to
+110. The times are noisy, and the lints became faster between the rows.
+
+| | p50 | Slowest | Own planning of a run on top of the wide merge |
+|---|---|---|---|
+| Before | 91 s | 312 s | |
+| First version, which shared nothing | over 140 s | | 25 CPU-s |
+| Fixed | 24 s | 136 s | mostly 0 to 3 CPU-s |
+
+The benchmark's CPU time of the planners omits those that were replaced, so it is too low after a wide merge.

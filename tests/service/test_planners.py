@@ -92,6 +92,13 @@ def iter_wide_steps(self, model, options):
 
 Planner.iter_planning_steps = iter_wide_steps
 """
+# A wide base finds no room among the wide runs, and is at once long enough to lose its planner.
+NO_ROOM_FOR_WIDE_RUNS = """
+from retrycheck.service.planner import pool, wide_runs
+
+pool.LONG_RUN_FACTOR, try_acquire = 1, wide_runs.WideRuns.try_acquire
+wide_runs.WideRuns.try_acquire = lambda self, call: not call.is_base and try_acquire(self, call)
+"""
 PAUSE_TEMPLATE = """
 async def keep_template(*_):
     pass
@@ -503,12 +510,14 @@ def test_run_that_loses_every_planner_continues_on_a_fork_of_the_template(deploy
     assert server.count_cold_loads() == 1
 
 
-@pytest.mark.parametrize("is_merge_cancelled", [False, True], ids=["finished", "cancelled"])
-def test_wide_merge_is_planned_once(sqlite_deployment, tmp_path, is_merge_cancelled):
+@pytest.mark.parametrize("case", ["finished", "saturated", "cancelled"])
+def test_wide_merge_is_planned_once(sqlite_deployment, tmp_path, case):
+    is_merge_cancelled = case == "cancelled"
     log_path, gate_path = tmp_path / "plans", tmp_path / "gate"
     for path in (log_path, gate_path):
         path.touch()
     prelude = WIDE_MERGE.format(log_path=str(log_path), gate_path=str(gate_path))
+    prelude += NO_ROOM_FOR_WIDE_RUNS if case == "saturated" else ""
     server = LoggedServer(sqlite_deployment, tmp_path / "server").start(prelude)
     sqlite_deployment.start_workers(server.node)
     client, files = server.client, create_large_files()

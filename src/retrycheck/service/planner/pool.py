@@ -187,7 +187,8 @@ class PlannerPool:
             may_continue = self._wide_runs.try_acquire(wide.call)
             # A restart wastes the run's work, and that just when the planners are saturated.
             end_time = wide.start_time + LONG_RUN_FACTOR * slot.exclusive_seconds
-            if not may_continue and time.monotonic() < end_time:
+            may_stay = time.monotonic() < end_time or self.wide_bases.is_shared(wide)
+            if not may_continue and may_stay:
                 continue
             self.supply.remove_slot(slot)
             for assignment in slot.assignments:

@@ -50,9 +50,11 @@ class WideBases:
         self._supply, self._assignments = supply, assignments
         self._list_waiting_calls = list_waiting_calls
         self._bases: list[_WideBase] = []
+        self._candidates: set[Assignment] = set()
 
     def is_shared(self, assignment: Assignment) -> bool:
-        return any(base.assignment is assignment for base in self._bases)
+        """Tell whether other runs may come to need the plan of `assignment`."""
+        return assignment in self._candidates
 
     def can_use_planner(self, call: PlannerCall, slot: Slot) -> bool:
         """A run that has not been compared with a wide base yet waits for that."""
@@ -67,6 +69,21 @@ class WideBases:
         self, assignment: Assignment, model: StoredModel, manifests: ManifestIndex
     ) -> None:
         """Follow the run of the base `model`, and give its plan to all planners if it is wide."""
+        self._candidates.add(assignment)
+        try:
+            is_adopted = await self._share_wide_base(assignment, model, manifests)
+        finally:
+            self._candidates.remove(assignment)
+        if is_adopted:
+            while assignment in self._assignments:
+                await asyncio.sleep(_POLL_SECONDS)
+            await asyncio.sleep(_STORE_DELAY_SECONDS)
+        if self.adopted is model:
+            self.adopted = None
+
+    async def _share_wide_base(
+        self, assignment: Assignment, model: StoredModel, manifests: ManifestIndex
+    ) -> bool:
         previous_manifest, template_base = assignment.slot.base_manifest, self._supply.base
         if not (
             template_base
@@ -76,25 +93,19 @@ class WideBases:
             )
             and await _wait_until_wide(assignment)
         ):
-            return
+            return False
         old = await read_stored_files(manifests, previous_manifest)
         new = await read_stored_files(manifests, model.manifest)
         changes = {name: new.get(name) for name in old | new if old.get(name) != new.get(name)}
         if not (old and new and changes) or any(base.is_part_of(new) for base in self._bases):
-            return
+            return False
         self._bases.append(base := _WideBase(assignment, changes))
         holding = asyncio.create_task(self._hold_dependent_runs(base, manifests))
         try:
-            is_adopted = await self._adopt_base(assignment, model)
+            return await self._adopt_base(assignment, model)
         finally:
             holding.cancel()
             self._bases.remove(base)
-        if is_adopted:
-            while assignment in self._assignments:
-                await asyncio.sleep(_POLL_SECONDS)
-            await asyncio.sleep(_STORE_DELAY_SECONDS)
-        if self.adopted is model:
-            self.adopted = None
 
     async def _adopt_base(self, assignment: Assignment, model: StoredModel) -> bool:
         end_time = assignment.start_time + _MAX_SHARED_SECONDS
