@@ -19,6 +19,7 @@ grows along the saga. The cores are then the stages of the data, and the cost is
 | 30 subscribers in a row | limit after 124 s | 1.9 s |
 | Sagas of 7 stages, with requests or with pollers | no verdict in 6 s | at most 1.3 s |
 | The 22 searched flows of an independently written company | at least 8 without a verdict in 6 s or at a limit | 8.2 s together, 3.4 s at most, no limit |
+| The 26 searched flows of a second such company, first run after the last change | not measured | 12 s together, 3.1 s at most, 24 proven and 2 disproven |
 
 Three smaller changes came with it:
 
