@@ -19,6 +19,8 @@ run, or has used as much CPU time with its forks.
   A first version restarted it when other wide runs had taken all room, and then shared nothing.
 - When its plan is complete, a fork of its planner becomes the template, and the pool is replaced
   with forks of that. Until the store lists the run as finished, it counts as the latest base.
+- A planner keeps the plans of the bases before its last three merges that repeated a second of lints
+  (`Planner.pin_base`). A pull request on an older base had spent 22 CPU-seconds undoing the merges.
 
 **Options.** Pages of a manifest are too coarse to tell which runs contain a change, since a few
 merges touch the same page. Sharing the plan of a pull request would start earlier, but would replace

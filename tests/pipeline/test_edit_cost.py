@@ -12,7 +12,7 @@ from unittest import mock
 import msgspec
 import pytest
 
-from benchmarks.company import generate_company
+from benchmarks.company import generate_company, iter_edits
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.rollouts import check_rollout
@@ -147,3 +147,16 @@ def test_base_is_the_closest_plan_of_a_model_with_equal_topics():
     base = list(planner.Planner("salt").iter_planning_steps(model, RunOptions()))[-1]
     topics = {name: copy.copy(topic) for name, topic in model.topics.items()}
     assert planner._count_changes(base, msgspec.structs.replace(model, topics=topics)) == (0, False)
+
+
+def test_edit_of_the_base_before_a_wide_merge_does_not_undo_that_merge(monkeypatch):
+    monkeypatch.setattr(planner, "_WIDE_MERGE_SECONDS", 1e-9)
+    company, loader = generate_company(5, 0.01, wide_share=0), ModelLoader()
+    edit = next(iter_edits(company, 1, {"handler_step": 1}))
+    base, merged = (loader.load(company.files | f).model for f in ({}, edit.changed_files))
+    own_planner = planner.Planner("salt")
+    for model in (base, *[merged] * (planner._RECENT_PLAN_COUNT + 1)):
+        own_planner.pin_base(own_planner.plan_run(model, RunOptions()))
+    with mock.patch.object(forked_queries, "run_query", wraps=forked_queries.run_query) as run:
+        own_planner.plan_run(base, RunOptions())
+    assert run.call_count == 0

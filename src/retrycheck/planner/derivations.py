@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from retrycheck.lints.queries import ServiceQueries
 from retrycheck.lints.registry import ANALYSES
+from retrycheck.model.linking.indexes import find_replaced_keys
 from retrycheck.planner.forked_queries import FormQueries, QueryJob
 from retrycheck.relations.projections import Subject
 
@@ -59,6 +60,17 @@ def select_readers(
     """Yield the services whose `member` has one of `changes`. The others cost no Python code."""
     reads = map(operator.attrgetter(member), derivations.values() if changes else ())
     return itertools.compress(derivations, map(operator.not_, map(changes.isdisjoint, reads)))
+
+
+def sum_query_seconds(old: dict[str, Derivation], new: dict[str, Derivation]) -> float:
+    """Return the time of the queries that `new` has repeated, as a return to `old` would."""
+    return sum(
+        query.seconds
+        for service in find_replaced_keys(old, new) & old.keys() & new.keys()
+        for name, queries in old[service].queries.items()
+        for query, other in zip(queries, new[service].queries.get(name, ()), strict=False)
+        if query is not other
+    )
 
 
 def update_queries(

@@ -27,6 +27,7 @@ from retrycheck.planner.derivations import (
     LintedService,
     iter_query_jobs,
     select_readers,
+    sum_query_seconds,
     update_queries,
 )
 from retrycheck.planner.forked_queries import FormQueries, iter_query_results, update_relations
@@ -78,6 +79,9 @@ from retrycheck.slices.values import Hazard, merge_hazards
 _MAX_SPARE_PLAN_COUNT = 300
 # Each pull request undoes the edit of the one before, so an earlier plan has its other contexts.
 _RECENT_PLAN_COUNT = 4
+# The bases before the last wide merges, which older pull requests would otherwise have to undo.
+_EARLIER_BASE_COUNT = 3
+_WIDE_MERGE_SECONDS = 1.0
 _MAX_DRAFT_COUNT = 4
 # The checks of a large run start in batches of this size, while its other services are planned.
 EARLY_BATCH_SIZE = 256
@@ -275,6 +279,7 @@ class Planner:
         self._key_salt = key_salt
         self._recent_plans: list[RunPlan] = []
         self.base_plan: RunPlan | None = None
+        self._earlier_bases: list[RunPlan] = []
         self._unfinished_plan: RunPlan | None = None
         self._unfinished_index: ModelIndex | None = None
         self._active_plans: list[RunPlan] = []
@@ -458,6 +463,9 @@ class Planner:
 
     def pin_base(self, plan: RunPlan) -> None:
         """Keep `plan` as a parent, so that a run need not undo another run's edit."""
+        old = self.base_plan
+        if old and sum_query_seconds(old.derivations, plan.derivations) >= _WIDE_MERGE_SECONDS:
+            self._earlier_bases = [old, *self._earlier_bases][:_EARLIER_BASE_COUNT]
         self.base_plan = plan
 
     def _select_parent(self, model: Model, options: RunOptions) -> RunPlan | None:
@@ -469,13 +477,14 @@ class Planner:
         )
 
     def forget_earlier_runs(self) -> None:
-        del self._recent_plans[1:]
+        del self._recent_plans[1:], self._earlier_bases[:]
         self.base_plan, self._unfinished_plan = self.latest_plan, None
         self._unfinished_index = None
         self._drop_spare_plans()
 
     def _list_kept_plans(self) -> list[RunPlan]:
-        return list(filter(None, (self.base_plan, *self._recent_plans, self._unfinished_plan)))
+        plans = (self.base_plan, *self._recent_plans, *self._earlier_bases, self._unfinished_plan)
+        return list(filter(None, plans))
 
     def _drop_spare_plans(self) -> None:
         used = {
