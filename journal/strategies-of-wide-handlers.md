@@ -50,6 +50,9 @@ The rows overlap. Afterwards the company took 749 s, with no check over 17 s or 
 took 423 s for 14,761 checks, with none over 15 s or at a limit, and 449 s more for 22 searches across services. Both
 figures include the changes to sagas and to the kernel. Real workers cost more: see cost-of-resumptions.md.
 
+A second independent company, to which none of these changes was tuned, took 565 s for 14,684 checks. The longest took
+9 s, and none ended at a limit.
+
 Most of the remainder belongs to *faulty* wide handlers: after the first finding, the solver proves that there is no
 further one. Those proofs have no small core, and take about 1,400 propagations for each conflict.
 
