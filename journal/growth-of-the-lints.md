@@ -48,6 +48,8 @@ In all, with [the changes to the forms](cost-of-the-forms.md) of the same time:
 | Independent | 293; 78 | over 20; 1.5, median 0.24 | 98 or more; 21 | the limit; 5,800 |
 | Tangled | 168; 108 | 5.7; 1.2 | 21; 4.2 | 27,000; 2,400 |
 
+The insurer, an independent company that came after these changes, has no operation at a limit. Its cold plan takes 113, a mean edit 0.7, and the slowest of 40 edits 4.5. No lint takes more than 6 of the cold plan.
+
 ## The hazards stay
 
 The hazards of each query were compared with those of 261a73dd on 3,971 test models, on about 450 copied models, and on the declared form of the companies. They are equal, but where the old query ended at its limit, and
