@@ -33,6 +33,7 @@ The gains were measured in this order, in groups, and not by leaving each change
 | | the same with a phase that does not advance | 34 | 7 |
 | Dead values under `invariants`, and leases in the baseline | four steps that count on the row | over 8.7 | 2.1 |
 | A requeued row reuses its input even while earlier attempts run | three steps that are claimed and requeued | over 57 | 1.7 |
+| The searches that minimize the facts of callees share one baseline, and skip a replay that fewer facts have excluded | 105 checks of idempotency in the independent insurer | 105 | 58 |
 
 "Over" means that checks ended at a deadline. Other styles, written to test the changes:
 
@@ -82,5 +83,6 @@ The aim holds up to five participants.
 - **A chain of subscribers in one service** is exponential in which messages are settled: 15 s for six. The redelivery could be a budget too, with a state "maybe settled", where no input is awaited or dropped. Not built.
 - **Integer fields beside a continuation** give many leaves of about 16,000 states each. One check of recoverability in the generated company ends at a limit after 40 s.
 
-Beside the cost: the `invariants` of a sweeper that requeues a row are unknown in a correct saga of several phases, as in the previous release. The likely cause is that an
-overtaken attempt of a peer finishes the phase, and the search gives the next poller no input after a peer's write.
+Beside the cost: the `invariants` of a sweeper that requeues a row are unknown in a correct saga of several phases, as in the previous release. So are those of most pollers
+in the independent insurer, whose timer cancels: 43 checks, which also take up to 7 s for the searches with setup inputs. The likely cause is that a peer moves
+the row on, and the search gives the next poller no input after a peer's write.

@@ -3,14 +3,17 @@
 import copy
 import random
 from typing import NamedTuple
+from unittest.mock import Mock
 
 import pytest
 
 from benchmarks.company.costly.onboarding import Saga, build_staged_saga
+from retrycheck.checker import findings
 from retrycheck.checker.search_runner import SearchRunner
 from retrycheck.lints.losses.variants import iter_variants
 from retrycheck.premises.slicing import build_requirement_slice
-from retrycheck.semantics.properties.baseline import BaselineMachine
+from retrycheck.semantics.properties import baseline
+from retrycheck.semantics.properties.baseline import BaselineMachine, create_baseline_machine
 from retrycheck.slices.results import CheckTask
 from tests.support.models import load_document
 from tests.support.runs import check_task
@@ -191,6 +194,30 @@ def test_requeued_rows_reuse_their_inputs(monkeypatch):
         for count in (2, 4)
     )
     assert large.work_count <= 8 * small.work_count
+
+
+def measure_replays(step_count, monkeypatch):
+    """Each step needs the result replay of its callee. Return the baselines and the replays."""
+    document = build_ladder_document(step_count)
+    request = {"fields": {"order_id": "string"}, "identity": "order_id"}
+    steps = [{"if": "input.order_id == blocked", "then": {"return": "no"}}]
+    callees = {f"do{index}": {"request": request, "steps": steps} for index in range(step_count)}
+    document["services"]["remote"] = {"operations": callees}
+    for index, name in enumerate(callees):
+        call = {"call": f"remote.{name}", "values": {"order_id": KEY}, "as": "result"}
+        document["services"]["shop"]["operations"][f"step{index}"]["steps"][0] = call
+    with monkeypatch.context() as patch:
+        patch.setattr(baseline, "create_baseline_machine", Mock(wraps=create_baseline_machine))
+        patch.setattr(findings, "is_counterexample", Mock(wraps=findings.is_counterexample))
+        result = check_obligation(document, "shop.create/idempotency")
+        assert (result.verdict, len(result.consumed_facts)) == ("proven", step_count)
+        return baseline.create_baseline_machine.call_count, findings.is_counterexample.call_count
+
+
+def test_minimizing_the_facts_of_callees_shares_baselines_and_replays(monkeypatch):
+    small, large = (measure_replays(count, monkeypatch) for count in (3, 6))
+    assert large[0] <= 2
+    assert large[1] <= 4 * small[1]
 
 
 def test_timer_that_only_abandons_needs_no_variant():

@@ -11,14 +11,20 @@ from itertools import islice, permutations
 from msgspec.structs import replace
 
 from retrycheck.schema.traces import Action, Scenario, Trace
+from retrycheck.schema.values import compute_digest
 from retrycheck.semantics.execution.actions import LAG
 from retrycheck.semantics.execution.evaluation import NotAnIntegerError
 from retrycheck.semantics.execution.state import State
+from retrycheck.semantics.properties.baseline import Baseline
 from retrycheck.semantics.traces.replayer import Replayer, ReplayError
 from retrycheck.slices.searches import ScenarioSearch
 
 _MAX_SCENARIO_COUNT = 32
 _MAX_RENUMBERING_COUNT = 40_320
+
+# The searches that minimize facts end in one scenario, and its baseline reads no fact. Only an
+# exhausted baseline is kept: it holds no states, and threads can share it.
+_last_baseline: list[tuple[bytes, Baseline]] = []
 
 
 def find_replaying_trace(
@@ -30,10 +36,14 @@ def find_replaying_trace(
     """Return the first candidate that replays. `input_count` is that of the last state."""
     for scenario in islice(scenarios, _MAX_SCENARIO_COUNT):
         with suppress(ReplayError, NotAnIntegerError):
-            replayer = Replayer(search.slice, search.semantics, scenario, None)
+            key = compute_digest((replace(search.slice, facts=()), scenario))
+            known = dict(_last_baseline).get(key)
+            replayer = Replayer(search.slice, search.semantics, scenario, known)
             state = replayer.interpreter.get_initial_state()
             for renumbered in _iter_renumberings(actions, range(len(scenario.inputs), input_count)):
                 if chosen := _choose_lags(replayer, state, renumbered):
+                    if (baseline := replayer.interpreter.baseline).is_exhausted:
+                        _last_baseline[:] = [(key, baseline)]
                     return Trace(scenario, chosen)
     return None
 
