@@ -10,8 +10,8 @@ from collections.abc import Iterator, Mapping
 from retrycheck.planner.graph import PremiseGraph
 from retrycheck.planner.intent.planner import decide_goal, iter_goals
 from retrycheck.planner.intent.steps import ServiceSteps
-from retrycheck.planner.intent.views import RunView, Subject, list_subjects
-from retrycheck.planner.planner import RunPlan
+from retrycheck.planner.intent.views import RewriteMemo, RunView, Subject, list_subjects
+from retrycheck.planner.planner import RunPlan, ServicePlan
 from retrycheck.premises.checks import Check, Outcome, Outcomes
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.requirements import get_service_name
@@ -22,6 +22,10 @@ class _DraftView(RunView):
         """A look-up of the plan would build its draft."""
         return self._plan.index.profiles[get_service_name(name)]
 
+    def _list_plans(self, subject: Subject) -> tuple[ServicePlan, ...]:
+        """Only views of one plan share their rewrites."""
+        return ()
+
 
 def iter_composed_checks(drafts: RunPlan) -> Iterator[Check | None]:
     """Yield the search of each flow and external, which are among the longest, or `None`."""
@@ -30,8 +34,9 @@ def iter_composed_checks(drafts: RunPlan) -> Iterator[Check | None]:
     for name, own_steps in steps.items():
         for subject in list_subjects(name, own_steps):
             members[subject].add(name)
+    rewrites: RewriteMemo = {}
     for goal in iter_goals(drafts.index.model, drafts.options):
-        verdict = decide_goal(_DraftView(drafts, steps, members), goal)
+        verdict = decide_goal(_DraftView(drafts, steps, members, rewrites), goal)
         yield verdict.check if verdict else None
 
 

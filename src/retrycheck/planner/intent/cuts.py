@@ -20,6 +20,7 @@ observed runs only for the kept calls.
 
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -48,6 +49,7 @@ from retrycheck.planner.intent.step_cuts import StepCut
 from retrycheck.planner.intent.views import RunView
 from retrycheck.schema.facts import Fact, KeyFields
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.values import compute_digest
 
 # The counts of a goal, by operation.
 Counts = Mapping[str, Sequence[Count]]
@@ -192,13 +194,17 @@ class _ModelCutter:
             self._demands.receivers[get_input_channel(operation)][name] = operation
 
     def _visit_operation(self, name: str) -> None:
-        if name not in self._visited:
-            operation = self._view.get_profile(name).service.operations[name]
-            operation = add_counts(operation, self._counts.get(name, ()))
-            if self._abstraction is not None:
-                operation = self._abstraction(self._view, operation)
-            self._visited[name] = operation
-            self._queue.append(name)
+        if name in self._visited:
+            return
+        counts = self._counts.get(name)
+        key = name, self._abstraction, compute_digest(list(counts)) if counts else b""
+        self._visited[name] = self._view.find_rewrite(key, partial(self._rewrite_operation, name))
+        self._queue.append(name)
+
+    def _rewrite_operation(self, name: str) -> Operation:
+        operation = self._view.get_profile(name).service.operations[name]
+        operation = add_counts(operation, self._counts.get(name, ()))
+        return self._abstraction(self._view, operation) if self._abstraction else operation
 
     def _cut_operation(self, name: str) -> None:
         plan, operation, demands = self._view.get_plan(name), self._visited[name], self._demands

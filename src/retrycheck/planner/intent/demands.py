@@ -27,6 +27,7 @@ from retrycheck.model.steps import (
     Update,
     Write,
 )
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
 
@@ -114,8 +115,9 @@ class Demands:
         self, service: str, step: _KeyedStep, origins: _Origins = _NO_ORIGINS
     ) -> set[str]:
         """Return what kept steps observe of the rows or keys that `step` can name."""
+        if not (cells := self.cells.get((service, _get_target(step)))):
+            return set()
         key = [_get_origin(part, origins) for part in get_key(step)]
-        cells = self.cells.get((service, _get_target(step)), ())
         return {name for other, name in cells if all(map(_can_be_equal, key, other))}
 
     def is_changed_by(self, service: str, step: Step, origins: _Origins = _NO_ORIGINS) -> bool:
@@ -146,11 +148,8 @@ class Demands:
             if (key := (operation.name, tuple(origins.items()))) in visited:
                 continue
             visited.add(key)
-            literals = {n: v for n, v in origins.items() if not isinstance(v, Namespace)}
-            service, steps = (
-                get_service_name(operation.name),
-                list_reachable_steps(operation.steps, literals),
-            )
+            service = get_service_name(operation.name)
+            steps, sends = _find_reached_steps(operation.steps, origins)
             is_subscriber = operation.name in self.receivers.get(
                 Channel(operation.topic or "", True), ()
             )
@@ -161,9 +160,7 @@ class Demands:
                 for step in steps
             ):
                 return True
-            inputs += (
-                item for s in filter(is_send, steps) for item in self._iter_inputs(s, origins)
-            )
+            inputs += (item for send in sends for item in self._iter_inputs(send, origins))
         return False
 
     def _iter_inputs(
@@ -172,6 +169,25 @@ class Demands:
         sent = {name: _get_origin(value, origins) for name, value in send.values.items()}
         receivers = self.receivers.get(get_output_channel(send), {})
         return ((receiver, sent) for receiver in receivers.values())
+
+
+_ReachedSteps = tuple[list[Step], list[Publish | Call]]
+
+
+@memoize_by_identity(16_384)
+def _get_reached_memo(_block: tuple[Step, ...]) -> dict[object, _ReachedSteps]:
+    return {}
+
+
+def _find_reached_steps(block: tuple[Step, ...], origins: _Origins) -> _ReachedSteps:
+    """Return the steps that the literals of `origins` can reach, and the sends among them."""
+    literals = {n: v for n, v in origins.items() if v is not None and not isinstance(v, Namespace)}
+    # `True` equals 1, but only it decides a test of its field.
+    memo, key = _get_reached_memo(block), tuple((n, type(v), v) for n, v in literals.items())
+    if key not in memo:
+        steps = list_reachable_steps(block, literals)
+        memo[key] = steps, list(filter(is_send, steps))
+    return memo[key]
 
 
 def _get_root_origins(root: Operation) -> _Origins:

@@ -14,13 +14,14 @@ from retrycheck.planner.intent.flows import decide_flow
 from retrycheck.planner.intent.static_premises import add_model_premises
 from retrycheck.planner.intent.steps import ServiceSteps
 from retrycheck.planner.intent.verdicts import IntentGoal, IntentVerdict
-from retrycheck.planner.intent.views import RunView, Subject, list_subjects
+from retrycheck.planner.intent.views import RewriteMemo, RunView, Subject, list_subjects
 from retrycheck.planner.planner import RunPlan, ServicePlan
 from retrycheck.schema.intent import EFFECT_REQUIREMENT, FLOW_REQUIREMENT
 from retrycheck.schema.options import RunOptions, is_selected
 from retrycheck.schema.values import compute_digest
 
 _MAX_VERSION_COUNT = 3
+_MAX_REWRITE_COUNT = 20_000
 
 
 class _Decision(NamedTuple):
@@ -41,6 +42,7 @@ class IntentPlanner:
         self._decisions: dict[bytes, _Decision] = {}
         # The latest decisions of each goal, with the plans that they have read.
         self._versions: dict[bytes, list[tuple[_Decision, dict[str, ServicePlan]]]] = {}
+        self._rewrites: RewriteMemo = {}
 
     def decide_obligations(
         self, plan: RunPlan, further_ids: Collection[str] = ()
@@ -60,7 +62,7 @@ class IntentPlanner:
         return [each.verdict for each in decisions.values() if each.verdict is not None]
 
     def forget_earlier_runs(self) -> None:
-        self._versions = {}
+        self._versions, self._rewrites = {}, {}
 
     def _find_decision(self, plan: RunPlan, goal: IntentGoal, key: bytes) -> _Decision:
         """Each pull request undoes the edit of the one before, so an earlier decision can hold."""
@@ -69,7 +71,9 @@ class IntentPlanner:
             if self._map_read_plans(plan, decision.reads) == plans:
                 versions.insert(0, versions.pop(index))
                 return decision
-        view = RunView(plan, self._steps, self._members)
+        if len(self._rewrites) > _MAX_REWRITE_COUNT:
+            self._rewrites.clear()
+        view = RunView(plan, self._steps, self._members, self._rewrites)
         decision = _Decision(decide_goal(view, goal), view.reads)
         versions.insert(0, (decision, self._map_read_plans(plan, view.reads)))
         del versions[_MAX_VERSION_COUNT:]

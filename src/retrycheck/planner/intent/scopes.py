@@ -1,15 +1,16 @@
 """Finds the operations that lead to the counted steps, and describes their inputs."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
 from retrycheck.analysis.footprints import Channel, get_input_channel
-from retrycheck.model.declarations import External, Operation
+from retrycheck.model.declarations import External, Operation, Table
 from retrycheck.model.rewriting import renumber_steps
 from retrycheck.model.steps import Call, Lock, Lookup
 from retrycheck.planner.intent.cuts import Cut
 from retrycheck.planner.intent.roots import find_roots
 from retrycheck.planner.intent.verdicts import IntentVerdict, Scope
 from retrycheck.planner.intent.views import RunView
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.values import compute_digest
 from retrycheck.semantics.bounds.value_domains import list_tables
 
@@ -86,6 +87,11 @@ def _get_declaration_key(channel: Channel) -> str:
 
 
 def _digest_operation(view: RunView, operation: Operation) -> bytes:
-    tables, steps = view.get_profile(operation.name).service.tables, operation.steps
+    return _digest_declarations(operation, view.get_profile(operation.name).service.tables)
+
+
+@memoize_by_identity(8192)
+def _digest_declarations(operation: Operation, tables: Mapping[str, Table]) -> bytes:
+    steps = operation.steps
     accessed = {name: tables[name] for name in list_tables([operation])}
     return compute_digest((operation.input, operation.poll, renumber_steps(steps)[0], accessed))

@@ -1,8 +1,9 @@
 """What the decision of one obligation reads of a run."""
 
-from collections.abc import Hashable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 
 from retrycheck.analysis.footprints import Channel
+from retrycheck.model.declarations import Operation
 from retrycheck.planner.intent.null_values import NullLocation, analyze_nulls
 from retrycheck.planner.intent.steps import ExternalCall, ServiceSteps
 from retrycheck.planner.planner import RunPlan, ServicePlan
@@ -12,6 +13,8 @@ from retrycheck.schema.requirements import get_service_name
 
 # `("service", name)`, `("senders", channel)`, `("calls", external)` or `("counts", flow)`.
 Subject = tuple[str, Hashable]
+# Each operation with the plans behind each subject that its rewrite has read.
+RewriteMemo = dict[Hashable, tuple[Operation, dict[Subject, tuple[ServicePlan, ...]]]]
 
 
 def list_subjects(name: str, steps: ServiceSteps) -> list[Subject]:
@@ -32,11 +35,33 @@ class RunView:
         plan: RunPlan,
         steps: Mapping[str, ServiceSteps],
         members: Mapping[Subject, set[str]],
+        rewrites: RewriteMemo,
     ) -> None:
         self._plan = plan
         self._steps = steps
         self._members = members
+        self._rewrites = rewrites
+        self._subject_plans: dict[Subject, tuple[ServicePlan, ...]] = {}
         self.reads: set[Subject] = set()
+
+    def find_rewrite(self, key: Hashable, rewrite: Callable[[], Operation]) -> Operation:
+        """Memoize `rewrite` across goals and runs. `key` and this view must decide it."""
+        entry = self._rewrites.get(key)
+        if entry is None or any(self._list_plans(s) != plans for s, plans in entry[1].items()):
+            outer_reads, self.reads = self.reads, set()
+            try:
+                entry = rewrite(), {subject: self._list_plans(subject) for subject in self.reads}
+            finally:
+                self.reads = outer_reads
+            self._rewrites[key] = entry
+        self.reads.update(entry[1])
+        return entry[0]
+
+    def _list_plans(self, subject: Subject) -> tuple[ServicePlan, ...]:
+        if (plans := self._subject_plans.get(subject)) is None:
+            names = sorted(self._members.get(subject, ()))
+            plans = self._subject_plans[subject] = tuple(self._plan.services[n] for n in names)
+        return plans
 
     def get_plan(self, name: str) -> ServicePlan:
         """`name` is a service or one of its operations."""
