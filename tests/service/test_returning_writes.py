@@ -101,11 +101,13 @@ def test_replay_is_held_by_a_policy_that_was_set_after_the_loss(site):
 
 def test_second_returning_log_replaces_the_replay_of_an_earlier_publication(site):
     project = start_project(site)
-    wait_for_complete_log(other := site.start_named_server("c"))
+    wait_for_complete_log(site.start_named_server("c"))
+    # Otherwise `c` can end the run of `b`. The log of `a` then cites that write, and waits for it.
+    site.stop_servers("c")
     with lose_publications(site, project):
         assert publish_commit(project, "b", 2) is None
         site.stop_servers("a")
-        project.api = RetryingApi(other.url, site.publisher_token)
+        project.api = RetryingApi(site.start_named_server("c").url, site.publisher_token)
         assert publish_commit(project, "c", 3) is None
     return_log(site, project, {"orders": f"{TOPIC} # b"})
     return_log(site, project, {"orders": f"{TOPIC} # c"}, name="c")
