@@ -1,4 +1,4 @@
-"""A new call to an external that another caller gives a derived key."""
+"""An edit that widens a key which it shares with operations that it does not change."""
 
 import pytest
 
@@ -27,12 +27,49 @@ services:
           - {call: psp, key: input.order_id}
 """
 NEW_CALL = "          - {call: log, key: [pay, input.order_id]}\n"
+INBOX_BASE = """\
+topics:
+  orders: {fields: {id: string}, identity: id}
+  refunds: {fields: {id: string}, identity: id}
+services:
+  a:
+    operations:
+      front:
+        request: {fields: {id: string}, identity: id}
+        steps: [{publish: refunds, values: {id: 'derive(tag, input.id)'}}]
+  b:
+    tables:
+      inbox: {key: id, initial: absent, bookkeeping: true}
+      totals: {key: id, initial: present, columns: {orders: int, refunds: int}}
+    operations:
+"""
+SUBSCRIBER = """\
+      count_NAME:
+        subscribe: NAME
+        steps:
+          - transaction:
+              - {insert: inbox, key: 'derive(NAME, input.id)', on_conflict: ignore, as: is_new}
+              - {if: is_new, then: [{update: totals, key: all, set: {NAME: row.NAME + 1}}]}
+"""
+
+
+def check_edit(directory, base, added_text):
+    for name, text in (("base", base), ("edit", base + added_text)):
+        (directory / name).mkdir()
+        (directory / name / "model.yaml").write_text(text)
+    return run_command("check", "--jobs", 1, "--base", directory / "base", directory / "edit")
+
+
+@pytest.mark.xfail(strict=True, reason="only the edit widens the key of `inbox`")
+def test_new_subscriber_with_a_derived_identity_changes_no_table(tmp_path):
+    base = INBOX_BASE + SUBSCRIBER.replace("NAME", "orders")
+    result = check_edit(tmp_path, base, SUBSCRIBER.replace("NAME", "refunds"))
+    assert "b.count_refunds/idempotency" in result.stdout
+    assert "b.count_orders/rollout" not in result.stdout
+    assert "weakened" not in result.stdout
 
 
 @pytest.mark.xfail(strict=True, reason="only the edit widens `order_id` to a derived value")
 def test_new_call_beside_a_derived_key_passes_the_gate(tmp_path):
-    for name, text in (("base", BASE), ("edit", BASE + NEW_CALL)):
-        (tmp_path / name).mkdir()
-        (tmp_path / name / "model.yaml").write_text(text)
-    result = run_command("check", "--jobs", 1, "--base", tmp_path / "base", tmp_path / "edit")
+    result = check_edit(tmp_path, BASE, NEW_CALL)
     assert result.returncode == 0, result.stdout
