@@ -42,6 +42,7 @@ beside an entry holds its experiment or its losing design.
 - [The cost of a saga of pollers](sagas-of-pollers.md)
 - [Where the workers' time went on wide handlers](strategies-of-wide-handlers.md)
 - [An optional field that nothing uses](unused-optional-fields.md)
+- [The cost of resuming a check](cost-of-resumptions.md)
 
 ## The language
 
@@ -114,6 +115,7 @@ beside an entry holds its experiment or its losing design.
 - [A rewrite that kept a fault turned it into a proof](rewrites-of-faulty-models.md)
 - [What the fixes of wrong proofs cost](cost-of-the-fixes.md)
 - [Another spelling of a statement hid faults](folded-statements.md)
+- [Cuts that most edits repeat](repeated-cuts.md)
 
 ## Reports, the gate and projects
 
@@ -285,6 +287,7 @@ beside an entry holds its experiment or its losing design.
 - [Kafka presets with different keys](bug-kafka-keys-differ.md)
 - [List key by position](bug-list-key-by-position.md)
 - [Loop repeats request](bug-loop-repeats-request.md)
+- [A new call widens an identity in the edit alone](bug-new-call-widens-identity.md)
 - [A key that is null after two inputs](bug-null-key-after-two-inputs.md)
 - [Null keys shared a partition](bug-null-routing-key.md)
 - [Provider key across a call](bug-provider-key-across-call.md)
@@ -436,6 +439,7 @@ beside an entry holds its experiment or its losing design.
 - [A rule proves a faulty design at `bounds: {inputs: 1}`](bug-low-bounds-weaken-a-rule.md)
 - [Lowerings disproved correct designs](bug-lowerings-disprove-correct-designs.md)
 - [Own conflicts, rejected jobs, lookups and null rows](bug-own-conflicts-and-null-rows.md)
+- [After an edit of a topic, runs undid each other](bug-parent-after-a-topic-edit.md)
 - [Peer field types](bug-peer-field-types.md)
 - [A poller kept its member when its routing column changed](bug-poller-routing-column-changes.md)
 - [A poller with more stages than inputs](bug-poller-stages-beyond-capacity.md)
@@ -590,6 +594,7 @@ beside an entry holds its experiment or its losing design.
 - [Unrealized rows slow a check](bug-unrealized-rows-slow-check.md)
 - [An upgrade in place strands the workers](bug-upgrade-strands-workers.md)
 - [Waits without a limit](bug-waits-without-a-limit.md)
+- [Each run planned a wide merge again](bug-wide-merge-planned-by-each-run.md)
 
 ## Bugs: the store
 
@@ -623,6 +628,7 @@ beside an entry holds its experiment or its losing design.
 - [A full or hung log held runs, and no backup freed it](bug-full-log-held-runs.md)
 - [A hidden home directory broke TLS to PostgreSQL](bug-hidden-home-broke-tls.md)
 - [A timeline history that is damaged while its node is down spreads](bug-history-damaged-while-down.md)
+- [An idle session kept a server on a former primary](bug-idle-session-kept-the-former-primary.md)
 - [An idle store deposes its leader](bug-idle-store-deposes-leader.md)
 - [Another node's crash makes an intact disk count as damaged](bug-intact-disk-declared-damaged.md)
 - [An interrupted rewind loses runs](bug-interrupted-rewind-loses-runs.md)
