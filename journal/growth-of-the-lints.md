@@ -50,6 +50,9 @@ In all, with [the changes to the forms](cost-of-the-forms.md) of the same time:
 
 The insurer, an independent company that came after these changes, has no operation at a limit. Its cold plan takes 113, a mean edit 0.7, and the slowest of 40 edits 4.5. No lint takes more than 6 of the cold plan.
 
+Eight forks took 272 for its lints, as each derived the same summaries. A cold plan now shares out the payment records in forks of their own, before the queries: 211. The summaries of `shared-amount` and of
+`resend` are still derived in each fork, for about 50.
+
 ## The hazards stay
 
 The hazards of each query were compared with those of 261a73dd on 3,971 test models, on about 450 copied models, and on the declared form of the companies. They are equal, but where the old query ended at its limit, and

@@ -3,11 +3,13 @@
 import copy
 import json
 import math
+import os
 
 import pytest
 
+from retrycheck import forks
 from retrycheck.analysis.footprints import Channel
-from retrycheck.lints import queries
+from retrycheck.lints import queries, sibling_payments
 from retrycheck.model.loader import ModelLoader
 from retrycheck.planner import forked_queries
 from retrycheck.planner.planner import Planner
@@ -76,3 +78,25 @@ def test_sends_with_derived_identities_need_only_the_routes_of_their_keys():
     model = load_document(growing_models.build_swept_subscriber(5)).model
     comparison = ModelIndex(model)._collisions._comparisons[Channel("left", is_topic=True)]
     assert [start.values for start in comparison.starts] == [()] * 5
+
+
+def test_forks_trace_each_sibling_once_before_the_queries(monkeypatch, tmp_path):
+    model, log = load_document(growing_models.build_siblings(20)).model, tmp_path / "traces"
+    expected = Planner("").plan_run(model, RunOptions())
+    trace_work = sibling_payments.map_relayed_work
+
+    def log_trace(starts):
+        with log.open("a") as file:
+            file.write(f"{os.getpid()}\n")
+        return trace_work(starts)
+
+    monkeypatch.setattr(sibling_payments, "map_relayed_work", log_trace)
+    monkeypatch.setattr(forks, "count_usable_cores", lambda: 4)
+    monkeypatch.setattr(forked_queries, "MIN_FORKED_SECONDS", 0)
+    monkeypatch.setattr(forked_queries, "TRIAL_SECONDS", 0)
+    plan = Planner("").plan_run(model, RunOptions())
+    process_ids = log.read_text().split()
+    assert len(process_ids) == 20
+    assert str(os.getpid()) not in process_ids
+    for name, service in expected.services.items():
+        assert plan.services[name].context.hazards == service.context.hazards

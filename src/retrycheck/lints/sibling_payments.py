@@ -1,5 +1,6 @@
 """Two subscribers that each move the amount of one message."""
 
+import contextlib
 import operator
 from collections import Counter
 from collections.abc import Hashable, Iterator, Mapping
@@ -50,6 +51,12 @@ def iter_sibling_payments(
 ) -> Iterator[Hazard]:
     if topic := profile.service.operations[name].topic:
         yield from guard_fan_out(_iter_hazards(relations, name, topic), name, "works_once")
+
+
+def derive_payments(relations: Relations, name: str) -> None:
+    """Derive for the subscriber `name` what the queries of all its siblings read."""
+    with contextlib.suppress(Exception):  # Its entry keeps the error for those queries.
+        _map_payment_signatures(relations, name)
 
 
 def _iter_hazards(relations: Relations, name: str, topic: str) -> Iterator[Hazard]:

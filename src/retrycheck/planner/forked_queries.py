@@ -6,14 +6,15 @@ import itertools
 import math
 import pickle
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Sequence
 from typing import Any, Generic, NamedTuple, TypeVar
 
 from retrycheck.forks import poll_forks
 from retrycheck.lints.queries import Query, run_query
+from retrycheck.lints.sibling_payments import derive_payments
 from retrycheck.relations.projections import Subject, intern_subjects
-from retrycheck.relations.views import DerivedRelations
+from retrycheck.relations.views import DerivedRelations, create_view
 from retrycheck.schema.requirements import get_service_name
 
 # Each fork takes 20 ms, derives the shared relations again, and keeps what it has memoized.
@@ -25,6 +26,8 @@ _MIN_BATCH_COUNT = 8 * _MAX_FORK_COUNT
 _POLL_SECONDS = 0.005
 # Of the derived relations in one batch.
 _MAX_KEY_COUNT = 32
+# The mean time of `derive_payments`.
+_SUBSCRIBER_SECONDS = 0.001
 # A query leaves mostly cyclic garbage, and a planner defers its other collections.
 _MAX_YOUNG_OBJECT_COUNT = 10_000
 
@@ -74,6 +77,11 @@ class _Runner:
             self._forms[0].get_entry(key)
         self._collect_garbage()
 
+    def derive_payments(self, subscribers: Iterable[tuple[int, str]]) -> None:
+        for form, name in subscribers:
+            derive_payments(create_view(self._forms[form], set()), name)
+        self._collect_garbage()
+
     def _collect_garbage(self) -> None:
         # The first collection also visits the young objects of the caller.
         limit = max(_MAX_YOUNG_OBJECT_COUNT, self._young_count // 4)
@@ -99,6 +107,9 @@ class _Runner:
 
     def encode_entries(self, keys: Iterable[Subject]) -> bytes:
         return self._encode_result(lambda: self.compute_entries(keys))
+
+    def encode_payments(self, subscribers: Iterable[tuple[int, str]]) -> bytes:
+        return self._encode_result(lambda: self.derive_payments(subscribers))
 
     def encode_queries(self, jobs: Iterable[QueryJob]) -> bytes:
         """Empty reads stand for the known ones."""
@@ -153,6 +164,30 @@ def iter_query_results(
                 yield from runner.decode_queries(*item)
             else:
                 yield from (_merge_queries(job, runner.run_job(job)) for job in item.batch)
+
+
+def derive_shared_relations(
+    forms: Sequence[DerivedRelations], jobs: Iterable[QueryJob]
+) -> Generator[None, None, None]:
+    """Share out the subscribers of the topics of `jobs`, which each later fork would trace."""
+    topics = set[tuple[int, str]]()
+    for job in jobs:
+        for form in {form for form, _ in job.indexes}:
+            service = forms[form].relations.profiles[get_service_name(job.operation)].service
+            topics.add((form, service.operations[job.operation].topic or ""))
+    by_service = defaultdict[str, list[tuple[int, str]]](list)
+    for form, topic in sorted(topics):
+        names = forms[form].relations.subscribers.get(topic, ())
+        for name in names if len(names) > 1 else ():
+            by_service[get_service_name(name)].append((form, name))
+    if sum(map(len, by_service.values())) * _SUBSCRIBER_SECONDS < MIN_FORKED_SECONDS:
+        return
+    runner, batches = _Runner(forms), list(by_service.values())
+    with contextlib.closing(_poll_batches(runner.encode_payments, batches, _Trial(1))) as items:
+        for item in items:
+            if item is not None and item.content:
+                runner.adopt_entries(item.content)
+            yield None
 
 
 def update_relations(derived: DerivedRelations, changes: set[Subject]) -> Iterator[None]:

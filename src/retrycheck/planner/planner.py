@@ -30,7 +30,12 @@ from retrycheck.planner.derivations import (
     sum_query_seconds,
     update_queries,
 )
-from retrycheck.planner.forked_queries import FormQueries, iter_query_results, update_relations
+from retrycheck.planner.forked_queries import (
+    FormQueries,
+    derive_shared_relations,
+    iter_query_results,
+    update_relations,
+)
 from retrycheck.planner.typed_hazards import (
     FORMS,
     FormState,
@@ -362,10 +367,12 @@ class Planner:
             plan.settling_ids.pop(name, None)
         ordered = _sort_services(index, names & index.profiles.keys())
         jobs = {name: list(iter_query_jobs(lints[name])) for name in ordered}
-        query_steps = iter_query_results(
-            [derived, *(form.plan.derived if form.plan else derived for form in forms)],
-            [job for group in jobs.values() for job in group],
-        )
+        all_derived = [derived, *(form.plan.derived if form.plan else derived for form in forms)]
+        all_jobs = [job for group in jobs.values() for job in group]
+        if early_drafts is not None:
+            with contextlib.closing(derive_shared_relations(all_derived, all_jobs)) as shared_steps:
+                yield from self._advance_index(index, shared_steps)
+        query_steps = iter_query_results(all_derived, all_jobs)
         results: Iterator[FormQueries | None] = query_steps
         if early_drafts is not None:
             with contextlib.ExitStack() as stack:
