@@ -38,7 +38,7 @@ from tests.support.models import REPOSITORY_ROOT, load_document, load_path
 from tests.support.random_flows import generate_flow_model
 from tests.support.random_slices import IS_LONG_MODE, list_seed_batches
 from tests.support.runs import InlineExecutor, render_model, run_model
-from tests.support.search_checks import assert_same_summary, remove_further_marks
+from tests.support.search_checks import assert_same_summary
 
 REGRESSION_DIRECTORY = REPOSITORY_ROOT / "tests" / "intent" / "flows" / "regressions"
 SELECT = ("sale/*", "psp/*")
@@ -158,10 +158,8 @@ def test_reductions_agree_with_the_plain_search(seeds, monkeypatch):
                     for reductions in ((), *REDUCTION_SETS)
                 )
                 expected = next(records)
-                for reductions in REDUCTION_SETS if is_finished(expected) else ():
+                for _ in REDUCTION_SETS if is_finished(expected) else ():
                     if is_finished(record := next(records)):
-                        if Reduction.POOLS in reductions:  # It has any number of faults.
-                            record = remove_further_marks(record, expected)
                         assert_same_summary(search, record, expected)
                         compared_count += 1
     assert compared_count

@@ -152,13 +152,15 @@ def test_edit_repeats_only_the_analysis_of_the_channels_downstream(edge_counts):
         steps = [{"publish": f"side_{index + 1}", "values": values}]
         operations = {"relay": {"subscribe": f"side_{index}", "steps": steps}}
         document["services"][f"relay_{index}"] = {"operations": operations}
+    shortcut = {"subscribe": "side_0", "steps": [{"publish": "side_2", "values": values}]}
+    document["services"]["shortcut"] = {"operations": {"relay": shortcut}}
     base = ModelIndex(load_model(document, loader))
     edge_counts.clear()
     document["services"]["relay_0"]["operations"]["relay"]["steps"][0]["values"] = values | {
         "id": "input.ref"
     }
     ModelIndex(load_model(document, loader), previous=base)
-    assert edge_counts == [1]
+    assert edge_counts == [3]
 
 
 def test_edit_that_keeps_the_sends_repeats_no_fixpoint(edge_counts):
