@@ -61,6 +61,8 @@ for [a cycle that the old search missed](bug-cycle-behind-second-path.md). `test
 - **That test found one difference.** A subscriber with a permanent inbox was skipped, although its provider key expired and a sibling shared that key. The old hazard is a false alarm, but the skip now needs all keys to be permanent.
   It still ignores such a key behind a publish that the inbox guards.
 - **A wide message keeps the old trace,** so that its hazard stays. A finer trace could often show that no work repeats. That would remove false alarms, and is a change of verdicts.
+- **The split form lost that hazard in one case,** also in 261a73dd. It drops the hazards on a send that the copies of a handler share, and the hazard of a wide message names that send's topic.
+  So a resend between two copies went unreported if the message was wide. It now stays (`is_untraced_resend`). No further operation fails in the four companies.
 - **A derived relation hid looked-up keys.** A query runs a second time on the resolved services only if it has read such a step itself. `derive_trace` passes that on to its readers.
 
 ## What failed

@@ -36,6 +36,7 @@ _CYCLE_FACTOR = 5
 _UNCHECKED_FRACTION = 0.05
 # The `level` of a derived relation that follows work.
 WORK_LEVEL = 4
+_REASON_PREFIX = "Subscribers forward a message of"
 
 
 class FanOutError(Exception):
@@ -49,11 +50,16 @@ def guard_fan_out(hazards: Iterable[Hazard], operation: str, kind: HazardKind) -
     except FanOutError as error:
         (topic,) = error.args
         reason = (
-            f"Subscribers forward a message of {topic} to hundreds of others, "
+            f"{_REASON_PREFIX} {topic} to hundreds of others, "
             "so the steps cannot show that none of them repeats or undoes its work. "
             "Forward fewer of these messages to busy topics, or `accept` this."
         )
         yield Hazard(operation, kind, topic, reason)
+
+
+def is_untraced_resend(hazard: Hazard) -> bool:
+    """Its target is a wide topic, but it stands for repeats on the targets of the subscribers."""
+    return hazard.kind == "shares_job_key" and hazard.reason.startswith(_REASON_PREFIX)
 
 
 def iter_all_sites(

@@ -11,6 +11,7 @@ from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
+from retrycheck.lints.fan_out import is_untraced_resend
 from retrycheck.lints.queries import iter_query_hazards
 from retrycheck.model.declarations import Model, Service
 from retrycheck.model.linking.indexes import find_replaced_keys
@@ -171,7 +172,11 @@ class FormUpdate:
             if found:
                 # The copies of one step would conflict. The lints of the declared model cover it.
                 shared = self._form.collect_shared_work(model.services[name], written)
-                hazards = merge_hazards(h for h in found if (h.operation, h.target) not in shared)
+                hazards = merge_hazards(
+                    each
+                    for each in found
+                    if (each.operation, each.target) not in shared or is_untraced_resend(each)
+                )
             self.plan.derivations[name], self.plan.hazards[name] = derivation, hazards
         return hazards != self._old_hazards.get(name, ())
 
