@@ -43,6 +43,7 @@ beside an entry holds its experiment or its losing design.
 - [Where the workers' time went on wide handlers](strategies-of-wide-handlers.md)
 - [An optional field that nothing uses](unused-optional-fields.md)
 - [The cost of resuming a check](cost-of-resumptions.md)
+- [Where the time goes in independently written companies](independent-companies.md)
 
 ## The language
 
@@ -288,6 +289,7 @@ beside an entry holds its experiment or its losing design.
 - [List key by position](bug-list-key-by-position.md)
 - [Loop repeats request](bug-loop-repeats-request.md)
 - [A new call widens an identity in the edit alone](bug-new-call-widens-identity.md)
+- [A new subscriber seems to change the key of a shared inbox](bug-new-subscriber-rekeys-inbox.md)
 - [A key that is null after two inputs](bug-null-key-after-two-inputs.md)
 - [Null keys shared a partition](bug-null-routing-key.md)
 - [Provider key across a call](bug-provider-key-across-call.md)

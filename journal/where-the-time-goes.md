@@ -1,5 +1,7 @@
 # Where the time goes
 
+[A later entry](independent-companies.md) has the tables for independently written companies.
+
 The question, for one idle machine of 32 cores: at full size, do the workers and planners compute or wait, for what, and what ends last?
 
 ```sh
