@@ -484,6 +484,7 @@ beside an entry holds its experiment or its losing design.
 - [Api equalities](bug-api-equalities.md)
 - [Bug: an approval passed a rollout that was never checked](bug-approval-skips-rollout.md)
 - [Bug: an approval covered other tiers, later receivers and unfinished checks](bug-approvals-cover-too-much.md)
+- [A cancelled run had a weakening that its complete run lacks](bug-cancelled-run-has-more-hazards.md)
 - [Passwords, closed pipes, the GitLab label, and what `audit` and a proof omitted](bug-command-messages.md)
 - [A token exceeded its component](bug-component-scope.md)
 - [`conform` accepts a session lock of another connection](bug-conform-accepts-foreign-lock.md)

@@ -39,8 +39,27 @@ The changes landed side by side, so a row has the gains of a group. Each entry h
 The edits collapsed because [each run planned one costly merge again](bug-wide-merge-planned-by-each-run.md). No workload without merges could show that.
 Wrong guesses were cold planners, and a second plan for an unproven intent.
 
+## After
+
+Single runs at `b436b744`, seed 9601, with 85 edits in 30 s. [Performance](../docs/performance.md#pull-requests) has the command. 200e1448 did not run beside them.
+
+| | Flows | Ordinary | Tangled | Costly | Retailer | Utility |
+|---|---|---|---|---|---|---|
+| **Empty cache** | 94 | 120 | 144 | 115 | 63 | 142 |
+| CPU-seconds: workers; planners | 1,818; 259 | 2,246; 226 | 2,775; 427 | 2,990; 258 | 859; 278 | 977; 702 |
+| Limit by work; a lower bound if checks were left | 65 | 77 | 100 | 102 | 36 | 52 |
+| 50%; 90%; all of the workers have finished | 80; 85; 88 | 112; 113; 113 | 115; 130; 132 | 115; 115; 115 | 54; 56; 56 | 109; 114; 116 |
+| Workers: computing; runnable | 70%; 8% | 63%; 7% | 69%; 8% | 78%; 12% | 50%; 13% | 27%; 8% |
+| Waiting: for the planner; for other workers | 7%; 15% | 4%; 25% | 4%; 18% | 5%; 5% | 20%; 17% | 54%; 10% |
+| The plan; the longest check | 43; 60 | 34; 62 | 76; 104 | 41; 63 | 43; 17 | 135; 15 |
+| **Edits,** p50; p99 | 1.5; 7.9 | | | | 6.4; 114 | |
+| Their plan; their checks | 0.4, 5.3; 0.01, 4.8 | | | | 1.0, 35; 0.2, 95 | |
+
+The last checks of the generated companies are wide handlers. The slowest edits of the retailer change sagas.
+
 ## What stands in the way
 
+- **The utility's first plan takes 135 s,** against 43 s for the retailer. It was not profiled. Each new company has exposed another cost of the planner.
 - **The first plan is serial.** At `330a3895` the insurer spent 79 of 105 s in it, and half of the machine was idle. Its limit by work is 52 s. Each fork derives the same summaries again.
 - **Edits on busy topics.** One subscriber's edit repeats the traces of all its siblings, for 13 to 26 CPU-seconds, and the rollout repeats them. A summary of each subscriber's work would stop that.
 - **A `derive` value widens keys in the edit alone,** so [the rollout searches](bug-new-call-widens-identity.md) a saga or [wide handlers](bug-new-subscriber-rekeys-inbox.md) in two releases for 45 to 98 s, and wrongly fails. Both tuned companies met that within 46 edits.
