@@ -438,6 +438,7 @@ beside an entry holds its experiment or its losing design.
 - [`bounds: {items: 3}` on a subscriber crashed the run](bug-items-of-one-operation.md)
 - [The combinations of guard resets were built before their length was tested](bug-joint-resets-cubic.md)
 - [Five faults between operations had no lint](bug-lints-miss-direct-forms.md)
+- [A log counted as complete although it lacked the rows of a restore](bug-log-counts-as-complete-after-a-restore.md)
 - [A rule proves a faulty design at `bounds: {inputs: 1}`](bug-low-bounds-weaken-a-rule.md)
 - [Lowerings disproved correct designs](bug-lowerings-disprove-correct-designs.md)
 - [Own conflicts, rejected jobs, lookups and null rows](bug-own-conflicts-and-null-rows.md)

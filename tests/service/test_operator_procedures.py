@@ -20,7 +20,7 @@ from tests.support.acknowledged_writes import (
 )
 from tests.support.api import Api
 from tests.support.cluster import COMMAND, LocalCluster, run_command, wait_until
-from tests.support.operators import Site, run_admin_on, wait_for_complete_log
+from tests.support.operators import Site, run_admin_on, wait_for_complete_log, wait_for_decision
 from tests.support.stores import Store
 
 RESET = "--discard-later-writes"
@@ -39,6 +39,21 @@ LogDirectory._write_file = refuse_write
 SLOW_CHECKS = """
 from retrycheck.service import node
 node.CHECK_INTERVAL_SECONDS = 3.0
+"""
+# A restore then ends between the two halves of a pass over the segments.
+SLOW_DELETIONS = """
+import asyncio
+from retrycheck.service import node
+from retrycheck.service.storage.acknowledgements.keeper import LogKeeper
+
+node.CHECK_INTERVAL_SECONDS = 0.05
+delete_segments = LogKeeper._delete_covered_segments
+
+async def delete_segments_slowly(*arguments):
+    await asyncio.sleep(3)
+    await delete_segments(*arguments)
+
+LogKeeper._delete_covered_segments = delete_segments_slowly
 """
 # The backup has its snapshot, and its file has no name yet.
 PAUSE_BACKUP = """
@@ -68,9 +83,13 @@ def read_files(directory):
     return {path: path.read_bytes() for path in directory.iterdir() if path.is_file()}
 
 
-@pytest.mark.parametrize("is_started_first", [False, True])
+@pytest.mark.parametrize(
+    ("is_started_first", "prelude"),
+    [(False, ""), (True, ""), (True, SLOW_DELETIONS)],
+    ids=["restore first", "start first", "start first, slow deletions"],
+)
 def test_move_with_the_default_log_directory_keeps_the_later_writes(
-    machine, postgres, is_started_first
+    machine, postgres, is_started_first, prelude
 ):
     writes = AcknowledgedWrites(machine, server := machine.start_named_server("a", ""))
     path = machine.write_backup()
@@ -78,7 +97,7 @@ def test_move_with_the_default_log_directory_keeps_the_later_writes(
     machine.stop_servers("a")
     machine.select_store(postgres.get_url(postgres.create_database()))
     if is_started_first:
-        wait_for_complete_log(machine.start_named_server("a", ""))
+        wait_for_complete_log(machine.start_named_server("a", "", prelude=prelude))
     machine.call_admin("restore", path)
     if not is_started_first:
         machine.start_named_server("a", "")
@@ -91,7 +110,8 @@ def test_move_with_the_default_log_directory_keeps_the_later_writes(
     path.unlink()
     shutil.rmtree(machine.directory / "store-log")
     empty_store(machine)
-    writes.verify_writes(machine.start_named_server("a", ""))
+    assert wait_for_decision(machine.start_named_server("a", "", should_wait=False))
+    writes.verify_writes(server)
 
 
 @pytest.mark.parametrize("source", ["running servers", "stopped servers", "release 0.2.0"])

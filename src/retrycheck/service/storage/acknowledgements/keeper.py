@@ -83,8 +83,7 @@ class LogKeeper(AcknowledgementLog):
         super().__init__(database, path, f"the server {server.name}", is_required=True)
         # A start waits for it: the first scrub has ended, or has only a large file left to verify.
         self.scrub_event = asyncio.Event()
-        # Whether this log is verified, and has all that it should.
-        self.is_complete = False
+        self._was_complete_in_last_pass = False
         self._scrub_database = scrub_database
         self._server = server
         self._instance_check = InstanceCheck(self.directory, database.location)
@@ -101,6 +100,11 @@ class LogKeeper(AcknowledgementLog):
         self._examined_ids: set[str] = set()
         # Whether each subject's scrub has ended.
         self._subjects: TTLCache[object, bool] = TTLCache(_SUBJECT_COUNT, _SUBJECT_SECONDS)
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether this log is verified, and has all that it should. A restore voids its copy."""
+        return self._was_complete_in_last_pass and self.checkpoint.copy.finished_at > 0
 
     async def unregister_keeper(self) -> None:
         """A standby that has this commit has all earlier ones, so no failover waits for it."""
@@ -287,7 +291,7 @@ class LogKeeper(AcknowledgementLog):
         is_pending = (
             is_copy_needed or self._has_seen_earlier_release or not self._has_dropped_copies
         )
-        self.is_complete = self._next_scrub_time > 0 and not is_pending
+        self._was_complete_in_last_pass = self._next_scrub_time > 0 and not is_pending
         if not has_earlier_release:
             if self._has_seen_earlier_release:
                 await index_recent_runs(self.database)
@@ -426,7 +430,7 @@ class LogKeeper(AcknowledgementLog):
             if has_rows and (is_own or not copy.finished_at):
                 return True
         if not copy.finished_at:
-            self._set_copy(StoreCopy(time.time()))
+            self._set_copy(state, StoreCopy(time.time()))
         return False
 
     async def _copy_store_once(self) -> None:
@@ -461,7 +465,7 @@ class LogKeeper(AcknowledgementLog):
         later_counts = await asyncio.to_thread(self._count_confirmed_records)
         required |= {i: n for i, n in later_counts.items() if n != earlier_counts.get(i)}
         covered = {segment.id: segment.record_count for segment in state.segments.values()}
-        self._set_copy(StoreCopy(time.time(), covered, required))
+        self._set_copy(state, StoreCopy(time.time(), covered, required))
         await self.synchronize()
         _LOGGER.info("copied the store into the acknowledgement log")
 
@@ -495,8 +499,10 @@ class LogKeeper(AcknowledgementLog):
         free_bytes = shutil.disk_usage(self.directory.path).free
         return free_bytes >= _MIN_FREE_BYTES and self.get_write_error() is None
 
-    def _set_copy(self, copy: StoreCopy) -> None:
-        self.checkpoint = msgspec.structs.replace(self.checkpoint, copy=copy)
+    def _set_copy(self, state: StoreState, copy: StoreCopy) -> None:
+        """`copy` lacks the rows of a restore that has added an identity since `state` was read."""
+        if {i.id for i in self.checkpoint.identities} <= {i.id for i in state.identities}:
+            self.checkpoint = msgspec.structs.replace(self.checkpoint, copy=copy)
 
 
 def _add_successor(directory: LogDirectory, state: StoreState, successor: Keeper) -> None:
