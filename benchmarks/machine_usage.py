@@ -1,13 +1,14 @@
 """Prints one JSON line a second, until it is stopped: what this machine spent its time on.
 
 `cpu` has the CPU-seconds of each role in that second, `machine` those of all cores by state, and
-`mebibytes` the resident size of each planner. The other members are totals since the boot.
+`mebibytes` the resident size of each process, by role. The other members are totals since the
+boot.
 """
 
 import contextlib
 import json
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 
 import psutil
 
@@ -35,15 +36,14 @@ def main() -> None:
     machine_seconds = psutil.cpu_times()
     while True:
         time.sleep(1 - time.time() % 1)
-        cpu, mebibytes = Counter[str](), {}
+        cpu, mebibytes = Counter[str](), defaultdict[str, dict[int, int]](dict)
         for process in psutil.process_iter():
             with contextlib.suppress(psutil.Error):
                 if role := find_role(process):
                     seconds = sum(process.cpu_times()[:2])
                     cpu[role] += seconds - known_seconds.get(process.pid, 0)
                     known_seconds[process.pid] = seconds
-                    if role == "planner":
-                        mebibytes[process.pid] = process.memory_info().rss >> 20
+                    mebibytes[role][process.pid] = process.memory_info().rss >> 20
         previous, machine_seconds = machine_seconds, psutil.cpu_times()
         states = zip(previous._fields, previous, machine_seconds, strict=True)
         network, disk = psutil.net_io_counters(), psutil.disk_io_counters()

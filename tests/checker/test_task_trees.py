@@ -82,10 +82,11 @@ def test_states_count_against_their_limit_across_tasks():
     assert "more than 25 states" in result.find_limit()
 
 
-def test_a_limit_toward_which_a_partitioned_search_counted_is_a_fault():
+def test_a_limit_toward_which_a_partitioned_search_counted_is_no_fault():
     root = create_result(0, subtask_count=1, new_cube_count=11)
     root = replace(root, records=(replace(root.records[0], epoch=1),))
-    assert "partitioned" in build_in_every_order(root, [], SearchLimits(leaf_count=10)).find_fault()
+    result = build_in_every_order(root, [], SearchLimits(leaf_count=10))
+    assert result.find_fault() is None and "more than 10 cases" in result.find_limit()
 
 
 def test_truncated_lists_prove_nothing():

@@ -492,6 +492,16 @@ def test_result_of_a_search_with_a_state_limit_does_not_depend_on_its_duration(t
     assert "more than 15 states" in result.find_limit()
 
 
+def test_slow_task_of_a_search_with_a_state_limit_is_not_partitioned():
+    harness = Harness(2)
+    lists = {"*": {"seconds": 5 * SchedulerSettings().long_task_seconds}}
+    harness.add_check("search", list_count=1, lists=lists, limits={"state_count": 5})
+    while harness.execute_instructions():
+        harness.answer_assignment()
+    assert not harness.searches
+    assert "more than 5 states" in harness.results["search"].scenario_search.find_limit()
+
+
 @pytest.mark.parametrize(("worker_count", "long_count"), [(1, 1), (2, 2), (4, 3), (16, 14)])
 def test_an_old_search_leaves_the_reserved_workers_to_a_young_one(worker_count, long_count):
     harness = Harness(worker_count)

@@ -24,7 +24,6 @@ _TOO_MANY_LISTS = (
     f"the bound has more than {MAX_LIST_COUNT:,} lists of inputs, which multiply with "
     "`bounds.inputs` and the number of peers. Lower `bounds.inputs`"
 )
-_UNREPEATABLE_LIMIT = "{}. A partitioned search counted toward that limit"
 
 
 @dataclass(slots=True)
@@ -139,8 +138,6 @@ class TaskTree:
 def _list_records(results: _ListResults) -> list[CoverageRecord]:
     records = [record for _, result in sorted(results.results.items()) for record in result.records]
     total = merge_summaries(record.summary for record in records)
-    if results.limit and any(record.epoch for record in records):
-        total = replace(total, fault=total.fault or _UNREPEATABLE_LIMIT.format(results.limit))
     empty = ExplorationSummary(is_skipped=total.is_skipped)
     return [
         replace(record, summary=empty if index else total) for index, record in enumerate(records)

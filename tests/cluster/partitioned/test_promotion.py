@@ -24,7 +24,11 @@ RACE_OBLIGATION = "orders.mark_paid/race_freedom"
 EAGER_WORKER = "tests.support.partitioned.eager_worker"
 # No large leaf ends within these budgets.
 EAGER_PROMOTION = SchedulerSettings(
-    reserved_fraction=0, check_seconds=0.0, short_task_seconds=0.0, long_task_seconds=0.0
+    reserved_fraction=0,
+    check_seconds=0.0,
+    short_task_seconds=0.0,
+    long_task_seconds=0.0,
+    limited_task_seconds=0.0,
 )
 
 

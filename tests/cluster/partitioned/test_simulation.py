@@ -3,8 +3,10 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
-from tests.support.partitioned.grid_space import Grid, GridSpace
+from retrycheck.slices.searches import SearchLimits
+from tests.support.partitioned.grid_space import Grid, GridSpace, create_grid_task
 from tests.support.partitioned.oracle import verify_records
 from tests.support.partitioned.simulated_faults import TRIGGERS, FaultInjector
 from tests.support.partitioned.simulated_nodes import SimulatedDisk
@@ -30,6 +32,16 @@ def test_a_leaf_that_reaches_a_limit_leaves_the_other_cubes_as_subtasks(monkeypa
     (record,) = Simulation(0, grid, [16 * SMALL_MEMORY_BYTES] * 2, has_faults=False).run()
 
     assert (record.summary.limit, record.subtask_count) == ("a counter overflowed", 2)
+
+
+def test_a_search_stops_at_its_limit_on_states(monkeypatch):
+    task, limits = create_grid_task(LARGE_GRID), SearchLimits(state_count=100)
+    task = replace(task, scenario_search=replace(task.scenario_search, limits=limits))
+    monkeypatch.setattr("tests.support.partitioned.simulator.create_grid_task", lambda _: task)
+    (record,) = Simulation(0, LARGE_GRID, [16 * SMALL_MEMORY_BYTES] * 2, has_faults=False).run()
+
+    assert (record.summary.limit, record.summary.fault) == (limits.describe_state_limit(), None)
+    assert not record.is_frontier_empty
 
 
 def test_a_trace_survives_a_download_over_a_link_that_stays_cut():

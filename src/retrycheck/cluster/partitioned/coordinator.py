@@ -166,7 +166,11 @@ class Coordinator:
         self._commits.renew_epoch(now, self._settings.renewal_seconds)
         self.membership.end_suspensions(now)
         if self._running is not None:
-            self._supervise_epoch(self._running)
+            limits = self._opening.task.scenario_search.limits
+            if not self._path and (limit := limits.find_kernel_limit(self.get_progress()[0], 0)):
+                self._stop_search(ExplorationSummary(limit=limit))
+            else:
+                self._supervise_epoch(self._running)
         self._release_recalled_workers()
         self._advance_phase()
 

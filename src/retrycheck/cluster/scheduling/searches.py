@@ -206,10 +206,10 @@ class SearchTable:
             job.waiting_tick_count = 0 if job.short_batch_count else job.waiting_tick_count + 1
             job.violation_tick_count += job.tree.has_violation
             # An earlier task that reaches the limit on states discards the violation. It does so
-            # soon, unless it is partitioned, and the verdict must not depend on that time.
+            # soon, and the verdict must not depend on that time.
             if (
                 job.tree.has_violation
-                and (not job.has_state_limit or job.oversized or job.partitioned)
+                and not job.has_state_limit
                 and job.violation_tick_count > self._settings.violation_wait_ticks
             ):
                 self._end_job(job)
@@ -250,7 +250,9 @@ class SearchTable:
             )
         worker, assignment_id = self._slots.take_long_slot()
         batch = TaskBatch(assignment_id, worker, flow, job, source, tasks, is_long=True)
-        self._start_batch(batch, settings.long_slice_seconds, settings.long_task_seconds)
+        # Only a lack of memory may partition a task with a limit, or load would decide its verdict.
+        limit = settings.limited_task_seconds if job.has_state_limit else settings.long_task_seconds
+        self._start_batch(batch, settings.long_slice_seconds, limit)
 
     def _start_batch(self, batch: TaskBatch, slice_seconds: float, task_seconds: float) -> None:
         job = batch.job
@@ -292,7 +294,7 @@ class SearchTable:
     def _promote_task(self, job: SearchJob) -> None:
         """Stop the oldest task of `job` if the free slots can search it faster together.
 
-        A search with a limit on its states ends soon, and a partitioned search would ignore it.
+        A search with a limit on its states ends soon, and partitioning changes its counts.
         """
         if job.has_state_limit or job.untried or job.large or job.oversized or job.partitioned:
             return

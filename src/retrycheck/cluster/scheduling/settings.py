@@ -15,6 +15,8 @@ class SchedulerSettings(Value, frozen=True):
     short_task_seconds: float = 0.25
     # The search time of a task in a long slot, before it is partitioned.
     long_task_seconds: float = 60.0
+    # The same in a search with a limit on states, which normally ends the task much earlier.
+    limited_task_seconds: float = 3600.0
     # The time of a task of the solver, which its limit on resources normally ends much earlier.
     solver_task_seconds: float = 3600.0
     # The age at which a task is partitioned if enough long slots are free to speed it up.
