@@ -18,4 +18,4 @@ def test_hazard_of_a_cancelled_run_is_incomplete_and_no_regression():
     comparison = compare_reports(read_report("base"), read_report("edit"))
     assert "express_api.relabel_driver" not in {change.id for change in comparison.regressions}
     causes = [cause for c in comparison.changes if c.kind == "incomplete" for cause in c.causes]
-    assert any("hazards of express_api." in cause for cause in causes)
+    assert any("takes part in a fault" in cause for cause in causes)

@@ -26,11 +26,10 @@ from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.interfaces import ResultCache
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.planning import describe_overrun
-from retrycheck.pipeline.rollouts import add_rollout, check_rollout
+from retrycheck.pipeline.rollouts import add_rollout, add_undecided_operations, check_rollout
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.pipeline.snapshots import decode_pipeline, encode_pipeline, should_encode
 from retrycheck.report.build import RenderedReport, render_unplanned_report
-from retrycheck.report.reading import LazyReport
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.values import compute_digest
 from retrycheck.service.storage.results import open_local_cache
@@ -188,6 +187,9 @@ class Runner:
         rollout = await check_rollout(
             self.run_further_model, base, edit, self.options, report, base_report
         )
+        if not report.is_complete:
+            _, undecided_names = _compare_unfinished_runs(edit, report, base_report)
+            rollout = add_undecided_operations(rollout, base, undecided_names)
         return [add_rollout(report, rollout), base_report]
 
     async def run_with_base(self, model: LoadedModel, base: LoadedModel) -> list[RenderedReport]:
@@ -196,7 +198,7 @@ class Runner:
             controls = control, base_control = self.create_controls(2)
             skipping = skip_slow_checks(control, base_control, self.executor, self.cache)
             reports = await self.run_models([model, base], controls, skipping)
-            if not base_control.skipped_task_keys or _is_comparison_decided(*reports):
+            if not base_control.skipped_task_keys or _compare_unfinished_runs(model, *reports)[0]:
                 self.skipped_task_keys.update(control.skipped_task_keys)
                 return reports
         return await self.run_models([model, base], self.create_controls(2))
@@ -236,12 +238,20 @@ async def _wait_until_planned(run: asyncio.Task[RenderedReport], control: RunCon
     await planned.wait()
 
 
-def _is_comparison_decided(report: RenderedReport, base: RenderedReport) -> bool:
+def _compare_unfinished_runs(
+    edit: LoadedModel, report: RenderedReport, base: RenderedReport
+) -> tuple[bool, list[str]]:
+    """Return whether the exit code is decided, and the operations whose weakenings are not."""
     # Few commands skip a check, so few import the comparison here.
+    from retrycheck.pipeline.undecided_steps import map_undecided_operations
     from retrycheck.report.comparison.compare import compare_reports
+    from retrycheck.report.excerpts import open_excerpts
 
-    comparison = compare_reports(LazyReport(base.join_chunks()), LazyReport(report.join_chunks()))
-    return comparison.is_complete or any(change.is_disproof for change in comparison.changes)
+    old, new = open_excerpts([base, report])
+    comparison = compare_reports(old, new)
+    names = list(map_undecided_operations(comparison.changes, new, edit.model))
+    has_disproof = any(change.is_disproof for change in comparison.changes)
+    return has_disproof or (comparison.is_complete and not names), names
 
 
 async def _watch_progress(

@@ -5,18 +5,23 @@ that no edit has touched. The report of the base that a run computes before it s
 no result that the report of the edit lacks, so their comparison shows only what the edit affects.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from retrycheck.model.loader import LoadedModel
 from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.rollouts import RunModel
+from retrycheck.pipeline.undecided_steps import (
+    UndecidedOperations,
+    map_undecided_operations,
+    remove_finished_operations,
+)
 from retrycheck.premises.checks import Outcome
 from retrycheck.report.build import RenderedReport
 from retrycheck.report.comparison.compare import MODEL_ID, compare_reports, represents_others
 from retrycheck.report.excerpts import open_excerpts
 from retrycheck.report.reading import LazyReport, get_operation_name
-from retrycheck.schema.changes import WEAKENING_KINDS
+from retrycheck.schema.changes import WEAKENING_KINDS, Change
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 
 
@@ -48,12 +53,18 @@ async def finish_needed_checks(
     report: RenderedReport,
     cached: CachedBase,
     control: RunControl,
-) -> tuple[RenderedReport, frozenset[str] | None]:
-    """Return the report of `edit`, and the obligations that the edit can have made worse.
+) -> tuple[RenderedReport, frozenset[str] | None, UndecidedOperations]:
+    """Return the report of `edit`, the obligations that it can have made worse, and the operations
+    whose weakenings still depend on an unfinished check.
 
     `report` is its first report. `control` is that of `run_model`.
     """
-    affected_ids, awaited_names = _measure_effect(cached.report, report, None)
+    excerpts = old, new = open_excerpts([cached.report, report])
+    changes = compare_reports(old, new).changes
+    affected_ids, awaited_names = _measure_effect(changes, excerpts, None)
+    # A later base may have finished these checks, and then lists no step that they expose.
+    undecided = map_undecided_operations(changes, new, edit.model)
+    awaited_names = awaited_names.union(*undecided.values())
     for waits_for_all in (False, True):
         has_ended = control.is_cancelled or control.overdue_task_keys - control.skipped_task_keys
         if has_ended or not awaited_names:
@@ -69,18 +80,20 @@ async def finish_needed_checks(
         if later_report.parts is None:
             break
         report = later_report
-        affected_ids, awaited_names = _measure_effect(await run_model(base), report, affected_ids)
-    return report, affected_ids
+        excerpts = old, new = open_excerpts([await run_model(base), report])
+        changes = compare_reports(old, new).changes
+        affected_ids, awaited_names = _measure_effect(changes, excerpts, affected_ids)
+        undecided = remove_finished_operations(undecided, new)
+    return report, affected_ids, undecided
 
 
 def _measure_effect(
-    base_report: RenderedReport, report: RenderedReport, candidate_ids: frozenset[str] | None
+    changes: Iterable[Change], excerpts: list[LazyReport], candidate_ids: frozenset[str] | None
 ) -> _Effect:
     """An earlier comparison has shown that the edit affects only `candidate_ids`."""
-    excerpts = old, new = open_excerpts([base_report, report])
     failures = [
         change
-        for change in compare_reports(old, new).changes
+        for change in changes
         if change.kind == "incomplete"
         or (change.is_regression and change.kind not in WEAKENING_KINDS)
     ]
@@ -93,6 +106,7 @@ def _measure_effect(
         name
         for change in failures
         if change.kind == "incomplete" or change.is_unfinished
+        if "/" in change.id or change.id == MODEL_ID
         for excerpt in excerpts
         for name in _iter_unfinished_operations(excerpt, change.id)
     )

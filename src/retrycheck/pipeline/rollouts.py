@@ -64,6 +64,15 @@ def add_affected_ids(
     return msgspec.structs.replace(rollout, affected_ids=tuple(sorted(affected_ids)))
 
 
+def add_undecided_operations(
+    rollout: Rollout | None, base: LoadedModel, names: Collection[str]
+) -> Rollout | None:
+    if not names:
+        return rollout
+    rollout = rollout or Rollout(base.model.content_hash, ())
+    return msgspec.structs.replace(rollout, undecided_operations=tuple(sorted(names)))
+
+
 def add_rollout(report: RenderedReport, rollout: Rollout | None) -> RenderedReport:
     """Add a chunk, which only a comparison reads."""
     if rollout is None:

@@ -163,6 +163,7 @@ class Rollout(Record, frozen=True):
     `once_per` that the edit may call more often, and `weakenings` one for each piece of work or
     protection that it removes. `affected_ids` is set if the base had unfinished checks: the edit
     has made no other obligation worse, nor changed an unfinished check on which one depends.
+    `undecided_operations` have an edited step that the finding of an unfinished check could hide.
     """
 
     base_model_hash: str
@@ -172,6 +173,7 @@ class Rollout(Record, frozen=True):
     further_calls: tuple[FurtherCalls, ...] = ()
     weakenings: tuple[ModelWeakening, ...] = ()
     affected_ids: tuple[str, ...] | None = None
+    undecided_operations: tuple[str, ...] = ()
 
 
 class Report(Record, frozen=True):

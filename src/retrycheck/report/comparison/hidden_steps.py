@@ -30,7 +30,11 @@ from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.steps import NamedDigest, StepSignature
 
 _EXEMPT_SEND_CAUSE = "a repeat under a new identity, which `bookkeeping` or an opt-out excuses,"
-_UNCHECKED_SEND_CAUSE = "a repeat under a new identity, which is accepted or not fully checked,"
+UNCHECKED_SEND_CAUSE = "a repeat under a new identity, which is accepted or not fully checked,"
+HAZARD_CAUSE = (
+    "a new or edited step takes part in a fault between operations, whose finding would hide a "
+    "second one"
+)
 
 
 def iter_hidden_steps(
@@ -102,18 +106,19 @@ def iter_exposed_work(
 
     The steps that it already repeated in `base` are left out. `is_edited` takes an operation.
     Without `is_base_complete`, `base` may lack a duplicate that its model has. With `has_fault`,
-    `report` lists the inputs behind a check that a fault ended, and is incomplete in any case.
+    `report` lists the inputs behind a check that ended early. The comparison is then incomplete,
+    or the run has compared those inputs with a base that lists them too (`undecided_steps`).
     """
     is_same_release = base.header.checker_version == report.header.checker_version
     if report.header.has_model_of(base.header):
         return
     for old_inputs, inputs, cause in (
         (base.exposed_steps, report.exposed_steps, "a sender's known duplicate-work"),
-        (base.unchecked_steps, report.unchecked_steps, _UNCHECKED_SEND_CAUSE),
+        (base.unchecked_steps, report.unchecked_steps, UNCHECKED_SEND_CAUSE),
     ):
         old_keys = {renames.new_keys.get(key, key) for key in old_inputs}
         for key, name, location in _iter_reached_steps(old_inputs, inputs, renames):
-            is_unchecked = cause == _UNCHECKED_SEND_CAUSE
+            is_unchecked = cause == UNCHECKED_SEND_CAUSE
             # The duplicate of another input is a change of its own, if the base can tell.
             is_unlisted = key not in old_keys and (is_same_release or is_unchecked)
             if is_unlisted and ((is_same_release and is_base_complete) or not is_edited(name)):
