@@ -86,6 +86,12 @@ def test_change_needs_the_tier_of_each_receiver_of_its_target(text, expected_tie
     assert collect_tiers([SHOP, BILLING], [text, BILLING]) == expected_tiers
 
 
+def test_trusted_field_needs_the_tier_of_all_that_its_input_reaches():
+    fields = "fields: {id: string, token: %s}"
+    base, edit = (SHOP.replace("fields: {id: string}", fields % t) for t in ("string", "unique"))
+    assert collect_tiers([base, BILLING], [edit, BILLING]) == {"standard", "money"}
+
+
 @pytest.mark.parametrize(
     "member", ["        requires: {idempotency: false}\n", ACCEPT % ("crm", "2099-10-01")]
 )

@@ -213,3 +213,13 @@ def test_opt_out_is_a_weakening(tmp_path):
     result = check_case(tmp_path)
     assert (result.returncode, "opts out of rollout" in result.stdout) == (3, True)
     assert check_case(tmp_path, "--allow-weakened").returncode == 0
+
+
+def test_leftover_opt_out_excuses_a_later_edit_only_after_a_review(tmp_path):
+    opt_out = "subscribe: orders\n        requires: {rollout: false}"
+    for name in ("base.yaml", "edit.yaml"):
+        text = (CHANGED_KEY / name).read_text()
+        (tmp_path / name).write_text(text.replace("subscribe: orders", opt_out))
+    result = check_case(tmp_path)
+    assert (result.returncode, "of an earlier edit" in flatten_text(result.stdout)) == (3, True)
+    assert check_case(tmp_path, "--allow-weakened").returncode == 0

@@ -6,6 +6,11 @@ ADVICE = {
         "that stores the old key in a `bookkeeping` row before the call, and sends the stored one. "
         "Store the new key in a later pull request."
     ),
+    "broken_intent": (
+        "Each release keeps the flow or the `once_per` by its own keys and guards, which the other "
+        "does not see. First deploy a release that uses the old and the new ones, and remove the "
+        "old ones in a later pull request."
+    ),
     "changed_guard": (
         "Write both keys first: deploy a release that records and tests the old and the new guard "
         "in one transaction. Remove the old one in a later pull request, once no input of the "

@@ -10,9 +10,11 @@ from retrycheck.model.compiler.services import CompiledService
 from retrycheck.model.declarations import Message, Operation, Service, Table
 from retrycheck.model.expressions import Constant
 from retrycheck.model.facts import list_definitions
+from retrycheck.model.intent import NO_COUNTS
 from retrycheck.model.loader import LoadedModel
 from retrycheck.model.locations import OperationLocations
 from retrycheck.model.steps import Call, Step, Write, iter_steps, map_steps
+from retrycheck.rollout.counts import merge_counts
 from retrycheck.rollout.declarations import merge_externals
 from retrycheck.rollout.interfaces import Interfaces
 from retrycheck.rollout.lowering import LoweredOperation
@@ -147,9 +149,13 @@ class ModelAssembler:
             for key, item in lowered.items()
         }
         digests = {key: compute_digest(item) for key, item in operations.items()}
-        digest = compute_digest((name, tables, digests, new.acceptances))
-        # The counts name steps by index, and no flow is checked across releases.
-        counts = {key: item for key, item in new.counts.items() if key not in self._lowered}
+        counts = new.counts | {
+            key: merge_counts(item, merged, self._releases)
+            for key, item in operations.items()
+            if key in self._lowered and (merged := self._lowered[key].merged)
+        }
+        counts = {key: item for key, item in sorted(counts.items()) if item != NO_COUNTS}
+        digest = compute_digest((name, tables, digests, new.acceptances, counts))
         service = replace(new, tables=tables, operations=operations, digest=digest, counts=counts)
         table_keys = (f"{name}.{key}" for key in tables)
         return CompiledService(

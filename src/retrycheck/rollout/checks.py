@@ -12,6 +12,7 @@ from retrycheck.rollout.assembly import ModelAssembler
 from retrycheck.rollout.attribution import Attributor, KnownIssues
 from retrycheck.rollout.confirmation import Confirmer
 from retrycheck.rollout.hazards import Hazard
+from retrycheck.rollout.intent_issues import iter_intent_issues
 from retrycheck.rollout.interfaces import Interfaces
 from retrycheck.rollout.issues import create_decoder, is_collision_of_keys, list_differing_issues
 from retrycheck.rollout.lowering import collect_rekeyed_externals, lower_operations
@@ -138,6 +139,8 @@ class RolloutCheck:
         confirmer = Confirmer(releases, self.mixed.model)
         executed = {(issue.goal, issue.key) for issue in issues if issue.finding}
         notes: dict[object, str] = {}
+        for issue in iter_intent_issues(issues, reports[1:], releases):
+            failures[lowered[next(attributor.iter_involved(issue))].subject].issues.append(issue)
         rekeyed = collect_rekeyed_externals(lowered.values())
         for issue in issues:
             is_repeated = issue.finding is None and (issue.goal, issue.key) in executed

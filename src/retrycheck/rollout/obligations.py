@@ -12,6 +12,7 @@ from retrycheck.rollout.issues import Issue, get_family
 from retrycheck.rollout.traces import TraceWriter, describe_names
 from retrycheck.schema.findings import FindingReport
 from retrycheck.schema.locations import Location
+from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.report import ROLLOUT_SUFFIX, ObligationReport, Rollout
 from retrycheck.schema.requirements import Bounds, Requirement
@@ -135,7 +136,10 @@ def create_fault_rollout(reason: str) -> Rollout:
 
 
 def list_advice(failures: Failures, obligation: ObligationReport, edit: LoadedModel) -> list[str]:
-    topics = (_select_advice(finding.segments[-1], edit) for finding in obligation.findings)
+    topics = (
+        "broken_intent" if is_intent_id(f.target) else _select_advice(f.segments[-1], edit)
+        for f in obligation.findings
+    )
     texts = [ADVICE[topic] for topic in topics][:1] or [item.advice for item in failures.hazards]
     if not texts and any(issue.key for issue in failures.issues):
         texts.append(ADVICE["stuck_input"])

@@ -121,15 +121,16 @@ def collect_used_bindings(steps: Steps) -> set[str]:
     return set(filter(None, map(get_used_binding, iter_operands(steps))))
 
 
-def rename_bindings(steps: Steps, names: Mapping[str, str]) -> Steps:
-    def rename_operand(operand: Expression) -> Expression:
-        if (name := get_used_binding(operand)) is None or name not in names:
-            return operand
-        member = "name" if isinstance(operand, Binding) else "binding"
-        return replace(operand, **{member: names[name]})
+def rename_binding(operand: Expression, names: Mapping[str, str]) -> Expression:
+    if (name := get_used_binding(operand)) is None or name not in names:
+        return operand
+    member = "name" if isinstance(operand, Binding) else "binding"
+    return replace(operand, **{member: names[name]})
 
+
+def rename_bindings(steps: Steps, names: Mapping[str, str]) -> Steps:
     def rename_step(step: Step) -> Step:
-        step = map_step_operands(step, rename_operand)
+        step = map_step_operands(step, lambda operand: rename_binding(operand, names))
         if isinstance(step, Let):
             return replace(step, bindings=tuple((names.get(n, n), v) for n, v in step.bindings))
         name = get_binding(step)

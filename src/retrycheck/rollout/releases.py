@@ -27,12 +27,13 @@ from retrycheck.schema.requirements import get_service_name
 
 @dataclass(frozen=True)
 class Releases:
-    """`old` is the base with the names of `new`, the edit. They differ only in `service_names`.
+    """`old` is `base` with the names of `new`, the edit. They differ only in `service_names`.
 
     `base_names` has the name in the base of each operation of those services in `old`. `retired`
     maps each operation whose input the edit no longer reads to the one that has taken its work.
     """
 
+    base: Model
     old: Model
     new: Model
     service_names: tuple[str, ...]
@@ -78,9 +79,18 @@ class Releases:
         return _normalize_pairs(pair for name, pair in pairs if name not in self.extended_sends)
 
     def is_checked(self, name: str) -> bool:
-        """Tell whether the operation `name`, or the one that has its work, requires `rollout`."""
-        operation = find_operation(self.new, self.retired.get(name, name))
-        return operation is None or "rollout" not in operation.opt_outs
+        """Return false if the edit opts out for `name`, or for the operation that has its work.
+
+        An opt-out that the base has too may be left over from an earlier deployment.
+        """
+        old, new = (
+            operation is not None and "rollout" in operation.opt_outs
+            for operation in (
+                find_operation(self.old, name),
+                find_operation(self.new, self.retired.get(name, name)),
+            )
+        )
+        return old or not new
 
     def get_old_fact(self, name: str, attribute: str) -> FactValue | None:
         value = self.old.facts.get(("operations", self.base_names.get(name, name), attribute))
@@ -101,6 +111,7 @@ def pair_releases(base: Model, edit: Model) -> Releases:
     retired = _OperationMatcher(renamed, base, edit, tuple(names)).match_operations()
     _rename_outside_fields(renamed, base, edit)
     return Releases(
+        base,
         renamed.build_model(),
         edit,
         tuple(sorted(names)),

@@ -10,6 +10,7 @@ from retrycheck.report.verification import replay_finding
 from retrycheck.rollout.checks import RolloutCheck
 from retrycheck.rollout.traces import restore_segment
 from retrycheck.schema.findings import FindingReport
+from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.report import ObligationReport, Report, Rollout
 from retrycheck.semantics.traces.replay import ReplayError
 
@@ -29,6 +30,8 @@ def iter_replays(
                     raise ReplayError("these two models have no such execution")
                 goal = finding.segments[0].goal
                 checked = replace(obligation, id=f"{goal.operation}/{goal.property}")
+                if is_intent_id(finding.target):
+                    checked = replace(obligation, id=finding.target, findings=(finding,))
                 segments = tuple(map(restore_segment, finding.segments))
                 replay_finding(index, report, checked, replace(finding, segments=segments))
             except ReplayError as error:

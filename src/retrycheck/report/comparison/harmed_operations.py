@@ -2,11 +2,18 @@
 
 from collections.abc import Collection
 
-from retrycheck.report.comparison.exempt_work import list_written_keys, map_receivers
+from retrycheck.report.comparison.exempt_work import (
+    get_channel_key,
+    list_written_keys,
+    map_receivers,
+)
 from retrycheck.report.comparison.rollouts import get_rollout
 from retrycheck.report.reading import LazyReport, get_operation_name
 from retrycheck.schema.changes import WEAKENING_KINDS, Change
+from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.requirements import get_service_name
+
+_INPUT_KINDS = ("topic", "request", "table")
 
 
 class HarmFinder:
@@ -14,14 +21,28 @@ class HarmFinder:
         self._base, self._report = base, report
 
     def collect_harmed_operations(self, change: Change) -> set[str]:
-        """Return the receivers of the targets of `change`, and those that its repeats harm."""
+        """Return the receivers of the targets of `change`, and those that its repeats harm.
+
+        The proofs of all that an input reaches trust its declaration.
+        """
+        if change.id.partition(" ")[0] in _INPUT_KINDS:
+            keys = [get_channel_key(change.id)]
+            return {name for r in (self._base, self._report) for name in map_receivers(r, keys)}
         is_operation = any(r.get_operation(change.id) for r in (self._base, self._report))
         name = change.id if is_operation else get_operation_name(change.id)
         targets = {key.target for key in change.findings}
         if change.kind in WEAKENING_KINDS:
             targets |= self._collect_weakened_targets(name) if is_operation else {name}
         blockers = {b.partition("/")[0] for b in change.blockers if "/absorbs_duplicates:" in b}
-        return self.collect_receivers(name, targets) | blockers
+        # A finding of a rollout can have a flow or a `once_per` as its target.
+        intents = (
+            self._report.find_obligations(get_operation_name(target)).get(target)
+            for target in filter(is_intent_id, targets)
+        )
+        counted = (
+            s.operation for item in intents if item and item.intent for s in item.intent.steps
+        )
+        return self.collect_receivers(name, targets).union(blockers, counted)
 
     def collect_receivers(self, name: str, targets: Collection[str]) -> set[str]:
         """Return all that the operation `name` reaches through `targets`, in either model.

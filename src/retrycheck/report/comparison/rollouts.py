@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 import msgspec
 
 from retrycheck.report.comparison.renames import Renames
-from retrycheck.report.reading import LazyReport
+from retrycheck.report.reading import LazyReport, get_operation_name
 from retrycheck.schema.changes import Change
 from retrycheck.schema.facts import FactValue
 from retrycheck.schema.report import ROLLOUT_SUFFIX, ModelWeakening, Rollout
@@ -13,6 +13,7 @@ from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 
 _CAUSE = "the old release runs beside the edit until its deployment ends"
+_LEFTOVER_CAUSE = "only the `rollout: false` of an earlier edit excuses this failure. "
 _NEEDS_FILES = (
     "which needs the files of the base: give --base the model, or the run that the edit was "
     "submitted with"
@@ -36,12 +37,20 @@ def iter_rollout_changes(base: LazyReport, report: LazyReport) -> Iterator[Chang
             yield msgspec.structs.replace(
                 change, kind="incomplete", is_regression=False, causes=causes
             )
+        elif item.verdict != "proven" and _opts_out(report, get_operation_name(item.id)):
+            causes = (_LEFTOVER_CAUSE + item.reason.removesuffix("."),)
+            yield Change(item.id, "weakened", True, None, None, causes, item.location)
         elif item.verdict != "proven":
             keys, is_disproof = tuple(f.key for f in item.findings), item.verdict == "disproven"
             is_unfinished = item.check_cause in TRANSIENT_CAUSES
             yield msgspec.structs.replace(
                 change, findings=keys, is_disproof=is_disproof, is_unfinished=is_unfinished
             )
+
+
+def _opts_out(report: LazyReport, name: str) -> bool:
+    operation = report.get_operation(name)
+    return operation is not None and "rollout" in operation.opt_outs
 
 
 def iter_further_calls(
@@ -77,7 +86,7 @@ def iter_unchecked_rollouts(
         old_code, code = _get_code_digest(base, old_name), _get_code_digest(report, name)
         old_routing, routing = _get_routing(base, old_name), _get_routing(report, name)
         is_rerouted = "routing" in old_routing and old_routing != routing
-        is_checked = "rollout" not in new.opt_outs
+        is_checked = "rollout" not in new.opt_outs or "rollout" in renames.old[old_name].opt_outs
         if new.location and (old_code != code or (is_rerouted and is_checked)) and is_edited(name):
             subject_id = name + ROLLOUT_SUFFIX * is_checked
             causes = (_UNCHECKED_CAUSE if is_checked else _UNCOMPARED_CAUSE,)

@@ -1,0 +1,81 @@
+"""Gives the merged steps of two releases the `counts` of the steps that they stand for."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import Expression, InputField, iter_nodes
+from retrycheck.model.intent import NO_COUNTS, Count, EffectKey, Intent, OperationCounts
+from retrycheck.model.rewriting import map_count_expressions, map_operands
+from retrycheck.model.steps import Call, Publish, Write, iter_count_expressions, iter_steps
+from retrycheck.rollout.merging import MergedSteps
+from retrycheck.rollout.operations import (
+    collect_defined_bindings,
+    find_operation,
+    get_used_binding,
+    rename_binding,
+)
+from retrycheck.rollout.releases import Releases
+from retrycheck.schema.requirements import get_service_name
+
+
+def merge_counts(operation: Operation, merged: MergedSteps, releases: Releases) -> OperationCounts:
+    """`operation` has the steps of `merged`. A step that both releases have counts as in the edit.
+
+    A count is left out if the edit lacks its counter, or `operation` a value that it reads.
+    """
+    name, service = operation.name, releases.new.services.get(get_service_name(operation.name))
+    new = service.counts.get(name, NO_COUNTS) if service else NO_COUNTS
+    old = _rename_operands(_get_base_counts(releases, name), merged, releases.field_names.get(name))
+    own = new if find_operation(releases.new, name) else old
+    counts, keys = [count for count in own.counts if count.index is None], list[EffectKey]()
+    for step in iter_steps(operation.steps):
+        old_index, new_index = merged.origins[step.index]
+        source, index = (old, old_index) if new_index is None else (new, new_index)
+        if index is not None and isinstance(step, Call | Publish | Write):
+            counts += (replace(c, index=step.index) for c in source.counts if c.index == index)
+            keys += (replace(k, index=step.index) for k in source.effect_keys if k.index == index)
+    bindings = {None, *collect_defined_bindings(operation.steps)}
+
+    def is_defined(*values: Expression) -> bool:
+        return all(
+            node.name in operation.input.fields
+            if isinstance(node, InputField)
+            else get_used_binding(node) in bindings
+            for node in iter_nodes(values)
+        )
+
+    return OperationCounts(
+        tuple(
+            count
+            for count in counts
+            if _has_counter(releases.new.intent, count)
+            and is_defined(*iter_count_expressions((count,)))
+        ),
+        tuple(key for key in keys if is_defined(*key.values)),
+    )
+
+
+def _get_base_counts(releases: Releases, name: str) -> OperationCounts:
+    base_name = releases.base_names.get(name, name)
+    service = releases.base.services.get(get_service_name(base_name))
+    return service.counts.get(base_name, NO_COUNTS) if service else NO_COUNTS
+
+
+def _rename_operands(
+    counts: OperationCounts, merged: MergedSteps, field_names: Mapping[str, str] | None
+) -> OperationCounts:
+    binding_names = {old_name: name for name, old_name in merged.old_bindings.items()}
+
+    def rename_operand(operand: Expression) -> Expression:
+        if isinstance(operand, InputField):
+            return InputField((field_names or {}).get(operand.name, operand.name))
+        return rename_binding(operand, binding_names)
+
+    return map_count_expressions(counts, lambda _, value: map_operands(value, rename_operand))
+
+
+def _has_counter(intent: Intent, count: Count) -> bool:
+    flow = intent.flows.get(count.flow)
+    return flow is not None and count.counter in flow.counters and len(flow.key) == len(count.key)
