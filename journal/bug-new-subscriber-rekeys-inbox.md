@@ -8,8 +8,6 @@ inbox. So the lowered key of that table gets one more part, in the edit alone. T
 models: it takes the inbox for a new table, searches each handler that uses it, and finds that a redelivery to the new
 release does its work twice. The comparison also reports the key as weakened. Both are false, and block the edit.
 
-**Not fixed.** Both releases have to be lowered with one layout, or the comparison has to ignore parts that are fillers
-in one of them. The same cause gives the known issue on the keys of externals. Until then, a table of its own for the
-new subscriber avoids it.
+**Fix.** Both releases are [lowered with one layout](bug-new-call-widens-identity.md).
 
-**Test.** A strict expected failure in `tests/constructs/test_shared_derived_keys.py`.
+**Test.** `tests/constructs/test_shared_derived_keys.py`.

@@ -25,6 +25,6 @@ argument, and any new derived key would change the keys of every other caller. S
 
 - A cycle in a table or a field is an error. That includes an inbox for both a message and one whose identifier is derived from it.
 - A caller sees a result as opaque, so it could never equal the caller's own `derive`. That is an error too.
-- An edit that widens a field changes the keys of its receivers, and their rollouts can alarm although their code is the same.
+- An edit that widens a field changes the lowered keys of its receivers, so the gate [aligns both models](bug-new-call-widens-identity.md).
 
 With `derive` as each provider key or table key, all 814 sampled correct obligations stay proven.

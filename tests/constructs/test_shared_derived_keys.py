@@ -53,23 +53,45 @@ SUBSCRIBER = """\
 """
 
 
-def check_edit(directory, base, added_text):
-    for name, text in (("base", base), ("edit", base + added_text)):
+def check_edit(directory, base, edit):
+    for name, text in (("base", base), ("edit", edit)):
         (directory / name).mkdir()
         (directory / name / "model.yaml").write_text(text)
     return run_command("check", "--jobs", 1, "--base", directory / "base", directory / "edit")
 
 
-@pytest.mark.xfail(strict=True, reason="only the edit widens the key of `inbox`")
 def test_new_subscriber_with_a_derived_identity_changes_no_table(tmp_path):
     base = INBOX_BASE + SUBSCRIBER.replace("NAME", "orders")
-    result = check_edit(tmp_path, base, SUBSCRIBER.replace("NAME", "refunds"))
+    result = check_edit(tmp_path, base, base + SUBSCRIBER.replace("NAME", "refunds"))
     assert "b.count_refunds/idempotency" in result.stdout
     assert "b.count_orders/rollout" not in result.stdout
     assert "weakened" not in result.stdout
 
 
-@pytest.mark.xfail(strict=True, reason="only the edit widens `order_id` to a derived value")
 def test_new_call_beside_a_derived_key_passes_the_gate(tmp_path):
-    result = check_edit(tmp_path, BASE, NEW_CALL)
+    result = check_edit(tmp_path, BASE, BASE + NEW_CALL)
     assert result.returncode == 0, result.stdout
+
+
+def test_removed_call_beside_a_derived_key_is_only_deleted_work(tmp_path):
+    result = check_edit(tmp_path, BASE + NEW_CALL, BASE)
+    assert "`call: log` is deleted" in result.stdout
+    assert "1 regression against the base (1 weakened)" in result.stdout
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected_text"),
+    [
+        ("psp, key: input.order_id", "psp, key: [v2, input.order_id]", "c.pay/rollout"),
+        ("{order_id: string}", "{order_id: unique}", "the type of order_id changed"),
+    ],
+)
+def test_widened_key_hides_no_other_change(tmp_path, old, new, expected_text):
+    result = check_edit(tmp_path, BASE, BASE.replace(old, new) + NEW_CALL)
+    assert (result.returncode in (1, 3), expected_text in result.stdout) == (True, True)
+
+
+def test_key_that_becomes_derived_fails_the_rollout(tmp_path):
+    edit = INBOX_BASE + SUBSCRIBER.replace("NAME", "orders")
+    result = check_edit(tmp_path, edit.replace("'derive(orders, input.id)'", "input.id"), edit)
+    assert "b.count_orders/rollout" in result.stdout

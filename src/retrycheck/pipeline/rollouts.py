@@ -34,11 +34,35 @@ async def check_rollout(
     `check` is the `RolloutCheck` of these models and `options`, if the caller has it already.
     """
     check = check or RolloutCheck(base, edit, options)
-    if check.mixed is None:
-        return check.build_rollout()
-
     if base_report is not None and not base_report.is_complete:
         base_report = None
+    rollout = await _search_both_releases(run_model, base, report, base_report, check)
+    aligned_base, aligned_edit = check.aligned
+    if aligned_base is base and aligned_edit is edit:
+        return rollout
+    # Few edits change a layout, so few commands import the comparison here.
+    from retrycheck.pipeline.relowered_ids import list_relowered_ids
+
+    reports = base_report or await run_model(base), add_rollout(report, rollout)
+    aligned_reports = (
+        reports[0] if aligned_base is base else await run_model(aligned_base),
+        add_rollout(report if aligned_edit is edit else await run_model(aligned_edit), rollout),
+    )
+    if ids := list_relowered_ids(reports, aligned_reports):
+        rollout = rollout or Rollout(base.model.content_hash, ())
+        rollout = msgspec.structs.replace(rollout, relowered_ids=ids)
+    return rollout
+
+
+async def _search_both_releases(
+    run_model: RunModel,
+    base: LoadedModel,
+    report: RenderedReport,
+    base_report: RenderedReport | None,
+    check: RolloutCheck,
+) -> Rollout | None:
+    if check.mixed is None:
+        return check.build_rollout()
     reports = [await run_model(check.mixed), report]
     if is_proven(rollout := check.build_rollout(tuple(open_obligations(reports)))):
         return rollout

@@ -5,7 +5,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Iterator
 
-from retrycheck.model.loader import LoadedModel
+from retrycheck.model.loader import LoadedModel, align_layouts
 from retrycheck.report.reading import LazyReport
 from retrycheck.rollout.advice import ADVICE
 from retrycheck.rollout.assembly import ModelAssembler
@@ -49,10 +49,14 @@ def _raise_recursion_limit() -> Iterator[None]:
 
 
 class RolloutCheck:
-    """`mixed` is the model of both releases, or `None` if no operation needs a search."""
+    """`mixed` is the model of both releases, or `None` if no operation needs a search.
+
+    `aligned` has the base and the edit, with the same layouts of derived values.
+    """
 
     @_raise_recursion_limit()
     def __init__(self, base: LoadedModel, edit: LoadedModel, options: RunOptions) -> None:
+        self.aligned = base, edit = align_layouts(base, edit)
         self._base, self._edit, self._options = base, edit, options
         self._releases = releases = pair_releases(base.model, edit.model)
         interfaces = Interfaces(releases)

@@ -11,8 +11,8 @@ from retrycheck.rollout.hazards import Hazard
 from retrycheck.rollout.issues import Issue, get_family
 from retrycheck.rollout.traces import TraceWriter, describe_names
 from retrycheck.schema.findings import FindingReport
-from retrycheck.schema.locations import Location
 from retrycheck.schema.intent import is_intent_id
+from retrycheck.schema.locations import Location
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.report import ROLLOUT_SUFFIX, ObligationReport, Rollout
 from retrycheck.schema.requirements import Bounds, Requirement

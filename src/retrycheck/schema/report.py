@@ -164,6 +164,7 @@ class Rollout(Record, frozen=True):
     protection that it removes. `affected_ids` is set if the base had unfinished checks: the edit
     has made no other obligation worse, nor changed an unfinished check on which one depends.
     `undecided_operations` have an edited step that the finding of an unfinished check could hide.
+    `relowered_ids` seem to be weakened only because the edit changes the parts of a derived value.
     """
 
     base_model_hash: str
@@ -174,6 +175,7 @@ class Rollout(Record, frozen=True):
     weakenings: tuple[ModelWeakening, ...] = ()
     affected_ids: tuple[str, ...] | None = None
     undecided_operations: tuple[str, ...] = ()
+    relowered_ids: tuple[str, ...] = ()
 
 
 class Report(Record, frozen=True):

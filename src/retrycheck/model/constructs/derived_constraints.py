@@ -151,7 +151,17 @@ class Interface(NamedTuple):
 @memoize_by_identity(16384, lambda compiled, intent: (compiled,))
 def describe_interface(compiled: CompiledService, intent: Intent) -> Interface:
     """The `cache_key` of a service covers the part of `intent` that it refers to."""
-    constraints, classes = _Collector(compiled, intent).constraints, SlotClasses()
+    return _build_interface(_Collector(compiled, intent).constraints)
+
+
+def merge_interfaces(first: Interface, second: Interface) -> Interface:
+    """Return the interface of a service whose two versions must agree on each layout."""
+    pairs = zip(vars(first.constraints).values(), vars(second.constraints).values(), strict=True)
+    return _build_interface(Constraints(*(one | other for one, other in pairs)))
+
+
+def _build_interface(constraints: Constraints) -> Interface:
+    classes = SlotClasses()
     for pair in constraints.pairs:
         classes.unify_slots(*pair)
     used = {slot for _, slot in constraints.optional_pairs}

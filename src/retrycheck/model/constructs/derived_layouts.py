@@ -4,6 +4,8 @@ Slots are unified in both directions. So a field from outside that meets a deriv
 parts, and can equal it. Only the services that share such a slot are visited.
 """
 
+import functools
+import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 
@@ -14,6 +16,7 @@ from retrycheck.model.constructs.derived_constraints import (
     SlotClasses,
     describe_fixed_field,
     describe_interface,
+    merge_interfaces,
 )
 from retrycheck.model.constructs.derived_slots import SHARED_KINDS, Slot, can_widen
 from retrycheck.model.declarations import Message
@@ -35,27 +38,38 @@ class LayoutFinder:
     def __init__(self) -> None:
         self._solvers = LRUCache[bytes, _Solver](_MAX_SOLVER_COUNT)
 
-    def find_layouts(
-        self, state: LinkState, roots: Iterable[str]
-    ) -> tuple[dict[Slot, Layout], list[str]]:
+    def find_layouts(self, *states: LinkState) -> tuple[dict[Slot, Layout], list[str]]:
         """Return the layout of each slot that holds a tuple, and the services that can use one.
 
-        `roots` are the services that have a `derive`. Raises `InvalidModelError`.
+        The result fits each of `states`. Raises `InvalidModelError`.
         """
-        names, services = set(roots), list[str]()
+        compiled = (item for state in states for item in state.compiled_services.items())
+        names, services = {name for name, item in compiled if item.has_derived_values}, list[str]()
+        if not names:
+            return {}, []
         while len(names) > len(services):
             services = sorted(names)
-            parts = [describe_interface(state.compiled_services[n], state.intent) for n in services]
-            key = compute_digest(([part.digest for part in parts], state.topics.digests))
+            parts = [_describe_versions(states, name) for name in services]
+            topic_digests = sorted(compute_digest(state.topics.digests) for state in states)
+            key = compute_digest(([part.digest for part in parts], topic_digests))
             if key not in self._solvers:
-                self._solvers[key] = _Solver(state.topics.values, parts)
+                self._solvers[key] = _Solver([state.topics.values for state in states], parts)
             solver = self._solvers[key]
-            for namespace, name in solver.shared_names:
+            for (namespace, name), state in itertools.product(solver.shared_names, states):
                 names.update(state.importers.get(f"{namespace}:{name}", ()))
                 names.update([get_service_name(name)] if namespace == "operation" else ())
         layouts = solver.get_layouts(parts)
         pairs = (pair for part in parts for pair in part.local_slots.items())
         return layouts | {slot: layouts[kept] for slot, kept in pairs if kept in layouts}, services
+
+
+def _describe_versions(states: Iterable[LinkState], name: str) -> Interface:
+    versions = {
+        compiled.cache_key: describe_interface(compiled, state.intent)
+        for state in states
+        if (compiled := state.compiled_services.get(name))
+    }
+    return functools.reduce(merge_interfaces, map(versions.__getitem__, sorted(versions)))
 
 
 class _Solver:
@@ -64,7 +78,7 @@ class _Solver:
     `shared_names` has the namespace and the name of each shared slot that can hold a tuple.
     """
 
-    def __init__(self, topics: Mapping[str, Message], parts: list[Interface]) -> None:
+    def __init__(self, topic_maps: list[dict[str, Message]], parts: list[Interface]) -> None:
         self._classes = classes = SlotClasses()
         self._find = classes.find_root
         self._kinds = {tag: item for part in parts for tag, item in part.constraints.kinds.items()}
@@ -80,7 +94,9 @@ class _Solver:
             slot: describe_fixed_field(name, str(slot[1]))
             for slot in classes.parents
             if slot[0] == "topic"
-            if not can_widen(name := str(slot[2]), topics[str(slot[1])].fields[name])
+            for topics in topic_maps
+            if (topic := topics.get(str(slot[1]))) and (name := str(slot[2])) in topic.fields
+            if not can_widen(name, topic.fields[name])
         }
         self._fixed = set(self._fixed_fields).union(*(part.fixed for part in parts))
         # By the root of a class: its tags, and the classes of the values with such an argument.

@@ -30,6 +30,7 @@ class LoweredModel(NamedTuple):
     compiled_services: dict[str, CompiledService]
     facts: Facts
     intent: Intent
+    layouts: Mapping[Slot, Layout] = {}
 
 
 class _WidenedService(NamedTuple):
@@ -64,8 +65,11 @@ class ModelLowering:
         self._widened: dict[bytes, list[_WidenedService]] = {}
         self._finder = LayoutFinder()
 
-    def lower_model(self, state: LinkState) -> LoweredModel:
-        """Raises `InvalidModelError` for a derived value that has no lowering."""
+    def lower_model(self, state: LinkState, *other_states: LinkState) -> LoweredModel:
+        """Derived values get the layouts that also fit `other_states`.
+
+        Raises `InvalidModelError` for one that has no lowering.
+        """
         compiled = state.compiled_services
         linked = model = LoweredModel(
             state.topics.values, state.services.values, compiled, state.facts.facts, state.intent
@@ -74,8 +78,9 @@ class ModelLowering:
         if needed := [lowering for lowering in lowerings if lowering != NO_FACT_LOWERING]:
             waits = {n: s for each in compiled.values() for n, s in each.wait_seconds.items()}
             model = model._replace(facts=extend_windows(lower_facts(model.facts, needed), waits))
-        if roots := [name for name, service in compiled.items() if service.has_derived_values]:
-            model = self._widen_model(model, *self._finder.find_layouts(state, roots))
+        layouts, names = self._finder.find_layouts(state, *other_states)
+        if names:
+            model = self._widen_model(model, layouts, [n for n in names if n in compiled])
         if model is not linked and (last := self._last) is not None:
             model = model._replace(
                 topics=_reuse_value(model.topics, last.topics),
@@ -94,7 +99,7 @@ class ModelLowering:
             self._widened = {key: self._widened[key] for key in keys if key in self._widened}
         widened = {s.service.name: self._widen_service(layouts, s, model.intent) for s in sources}
         topics, last_topics = dict(model.topics), self._last.topics if self._last else {}
-        for name in {str(slot[1]) for slot in layouts if slot[0] == "topic"}:
+        for name in {str(slot[1]) for slot in layouts if slot[0] == "topic"} & topics.keys():
             topic = widening.widen_message(layouts, ("topic", name), topics[name])
             topics[name] = _reuse_value(topic, last_topics.get(name, topic))
         services = (source.service for source in sources)
@@ -104,6 +109,7 @@ class ModelLowering:
             model.compiled_services | widened,
             widening.widen_facts(layouts, model.facts, services, model.intent),
             widening.widen_intent(layouts, model.intent),
+            layouts,
         )
 
     def _widen_service(

@@ -9,6 +9,7 @@ from retrycheck.schema.locations import Location
 from retrycheck.schema.pending import PendingNames, may_contain_name
 from retrycheck.schema.requirements import get_service_name
 
+PENDING_PHRASE = "whose latest publication is pending"
 # Its nodes are the declaration keys of operations, topics and polled tables.
 _Graph = defaultdict[str, list[str]]
 
@@ -30,8 +31,8 @@ def iter_pending_dependencies(
     channels = [key for key in {*receivers, *senders} if key.startswith(("topic ", "operation "))]
     for component, names in components.items():
         text = (
-            f"it is checked against outdated files of {component}, whose latest publication is "
-            "pending; check again once that is in the head"
+            f"it is checked against outdated files of {component}, {PENDING_PHRASE}; check again "
+            "once that is in the head"
         )
         if names is None:
             yield from ((name, text) for name in edited_names)
@@ -85,8 +86,8 @@ def iter_unchecked_facts(
         keys.difference_update(*(operation.targets[1:] for operation in operations))
     for component, names in components.items():
         text = (
-            f"it or its facts changed, and {component}, whose latest publication is pending, may "
-            "rely on them; check again once that is in the head"
+            f"it or its facts changed, and {component}, {PENDING_PHRASE}, may rely on them; check "
+            "again once that is in the head"
         )
         selected = keys if names is None else _select_keys(keys, names.inputs | names.subjects)
         called = external_keys if names is None else _select_keys(external_keys, names.targets)
