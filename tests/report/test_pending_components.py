@@ -178,3 +178,16 @@ def test_gate_reports_a_declaration_that_only_a_pending_component_uses(
         settings = ViewSettings(pending_components={"new": scan_names([text])})
         view = create_view(report, base, settings)
         assert [change.id for change in view.comparison.regressions] == expected_ids
+
+
+@pytest.mark.parametrize(("once_per", "is_blocked"), [("id", True), ("step", False)])
+def test_pending_call_of_an_external_with_an_entity_key_concerns_its_callers(once_per, is_blocked):
+    def render_steps(*steps):
+        externals = {"psp": {"idempotency": "by_key", "once_per": once_per}}
+        operations = {"run": {"request": MESSAGE, "steps": list(steps)}}
+        model = {"externals": externals, "services": {"billing": {"operations": operations}}}
+        return render_files({"billing/a.json": json.dumps(model).encode()})
+
+    reports = render_steps({"call": "psp", "key": "input.id"}), render_steps()
+    settings = ViewSettings(pending_components={"new": scan_names(["- {call: psp, key: other"])})
+    assert bool(create_view(*reports, settings).comparison.regressions) == is_blocked

@@ -145,6 +145,10 @@ HARMLESS_EDITS = {
         [build_transaction(LOCKING_READ, build_update(assignments="balance: account.balance + 1"))],
         [build_update(assignments="balance: row.balance + 1")],
     ),
+    "other operand": (
+        [build_update(assignments="balance: row.balance + input.amount")],
+        [build_update(assignments="balance: row.balance + input.version")],
+    ),
     "deleted log": ([LOG, SHIP], [SHIP]),
 }
 WEAKENING_EDITS = {
@@ -153,6 +157,16 @@ WEAKENING_EDITS = {
         [build_loop(build_if("item.is_ok", SHIP_ITEM))],
         [build_loop(build_if("not item.is_ok", STOP), SHIP_ITEM)],
         "new `return`",
+    ),
+    "literal for a field": (
+        [build_update(assignments="balance: input.amount")],
+        [build_update(assignments="balance: 0")],
+        "no longer computes balance from input.amount",
+    ),
+    "assignment for an increment": (
+        [build_update(assignments="balance: row.balance + input.amount")],
+        [build_update(assignments="balance: input.amount")],
+        "no longer computes balance from accounts.balance",
     ),
     "upsert for insert": ([INSERT], [UPSERT], "now overwrites a row"),
     "upsert for update": ([build_update(assignments="balance: 0")], [UPSERT], "now creates rows"),

@@ -47,6 +47,27 @@ def test_owner_by_the_policy_adds_members_to_an_earlier_declaration(plain, exten
     assert list_foreign_edits("own/", parts, [], Owners({"orders": "own"}, {"psp": "own"})) == []
 
 
+@pytest.mark.parametrize("name", ADDITIONS)
+def test_owner_cannot_remove_a_trusted_member_that_a_copy_keeps(name):
+    plain, extended = ADDITIONS[name]
+
+    def list_errors(copy_text, owner):
+        parts = parse_parts("own", [plain]) + parse_parts("other", [copy_text])
+        owners = Owners({"orders": owner}, {"psp": owner})
+        errors = list_foreign_edits("own/", parts, parse_parts("own", [extended]), owners)
+        return ["has no effect" in error.message for error in errors]
+
+    assert list_errors(extended, "own") == [True] * (name not in ("named", "open"))
+    assert list_errors(extended, "other") == list_errors(plain, "own") == []
+
+
+def test_subscriber_can_remove_a_namespace_before_the_publisher():
+    plain, extended = ADDITIONS["namespace"]
+    publisher = MODELS["orders"].partition("\nservices:")[2].replace("order_id", "id")
+    assert not is_refused([extended], [plain], [extended, f"services:{publisher}"])
+    assert is_refused(*([each, f"services:{publisher}"] for each in (extended, plain)), [extended])
+
+
 @pytest.fixture
 def service(sqlite_deployment, tmp_path):
     return Service(sqlite_deployment, tmp_path)

@@ -416,3 +416,9 @@ def test_policy_and_approval_survive_the_loss_of_the_store(deployment, tmp_path,
     deployment.start_server(*options, predecessor=service.server)
     assert "review_run" in company.publish("billing", DOUBLE_CHARGE)
     assert "error" not in company.publish("billing", LOWER_BOUND)
+
+
+def test_base_without_a_model_does_not_lift_the_policy(unchanged_company, tmp_path):
+    options = "--base", tmp_path, "--allow-weakened"
+    result = unchanged_company.run_in_repository("submit", "billing", LOWER_BOUND, *options)
+    assert result.returncode == 3, result.stdout

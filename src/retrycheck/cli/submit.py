@@ -8,7 +8,7 @@ import argparse
 import time
 from collections.abc import Mapping
 
-from retrycheck.cli.bases import read_base
+from retrycheck.cli.bases import Base, read_base
 from retrycheck.cli.connection import (
     add_connection_arguments,
     announce_run,
@@ -84,6 +84,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         base_id = base_id if arguments.base else run.base
         if base.error is not None:
             writer.note_invalid_base(" ".join(arguments.base), base.error)
+        elif run.has_policy and arguments.base and base == Base():
+            writer.note_invalid_base(" ".join(arguments.base), "it has no model")
         if base_id is None or base_id != run.base:
             writer.note_missing_base_model()
         with announce_run(transport, "submitted", run.id, base_id, arguments.allow_weakened):

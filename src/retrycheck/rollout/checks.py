@@ -27,6 +27,7 @@ from retrycheck.rollout.releases import pair_releases
 from retrycheck.rollout.switched_sources import iter_switched_sources
 from retrycheck.rollout.traces import TraceWriter
 from retrycheck.rollout.undeclared_calls import FurtherCall, iter_further_calls
+from retrycheck.rollout.unreached_work import iter_unreached_work
 from retrycheck.rollout.unread_dead_letters import iter_unread_dead_letters
 from retrycheck.rollout.unused_queries import iter_unused_queries
 from retrycheck.rollout.work.comparison import iter_work_losses
@@ -108,7 +109,8 @@ class RolloutCheck:
         return Rollout(base_hash, tuple(obligations), advice, tuple(notes), *weakenings)
 
     def _iter_weakenings(self) -> Iterator[ModelWeakening]:
-        for name, reason, index, repair_targets, target in iter_work_losses(self._releases):
+        losses = *iter_work_losses(self._releases), *iter_unreached_work(self._releases)
+        for name, reason, index, repair_targets, target in losses:
             loaded = self._edit if find_operation(self._edit.model, name) else self._base
             locations = loaded.locations[name]
             location = locations.operation if index is None else locations.steps[index]

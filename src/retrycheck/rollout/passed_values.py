@@ -5,14 +5,13 @@ or result. So this compares the work that the two releases of the reader reach w
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple
 
-from retrycheck.analysis.footprints import Channel, can_reach_end, get_output_channel
+from retrycheck.analysis.footprints import get_output_channel
 from retrycheck.model.compiler.value_types import format_literal
 from retrycheck.model.declarations import Model, Operation
-from retrycheck.model.expressions import Constant, Expression
-from retrycheck.model.steps import Insert, Return, Update, iter_steps
+from retrycheck.model.expressions import Constant
 from retrycheck.rollout.advice import ADVICE
 from retrycheck.rollout.declarations import list_inserts
 from retrycheck.rollout.hazards import Hazard
@@ -22,24 +21,9 @@ from retrycheck.rollout.operations import WorkTarget, collect_read_columns
 from retrycheck.rollout.reachability import Given, compute_reach
 from retrycheck.rollout.releases import Releases
 from retrycheck.rollout.routes import get_channel_of, iter_sends
+from retrycheck.rollout.written_values import Cell, get_channel_kind, map_writes
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
-
-
-class _Cell(NamedTuple):
-    """A field of the channel, a column of the table, or the result of the callee `owner`.
-
-    The `member` of a table is empty for the existence of a row.
-    """
-
-    kind: str
-    owner: str
-    member: str
-    service: str = ""
-
-
-# The literals that an operation gives each cell. It gives `...` if the value is not a literal.
-_Writes = dict[_Cell, set[object]]
 
 
 class _Difference(NamedTuple):
@@ -49,7 +33,7 @@ class _Difference(NamedTuple):
     """
 
     writer: str
-    cell: _Cell
+    cell: Cell
     value: Scalar
     is_old: bool
     is_omission: bool
@@ -82,7 +66,7 @@ def iter_misread_values(releases: Releases, interfaces: Interfaces) -> Iterator[
 
 def _iter_differences(releases: Releases, interfaces: Interfaces) -> Iterator[_Difference]:
     for name, (old, new) in releases.changed_operations.items():
-        old_writes, writes = (_map_writes(item) if item else {} for item in (old, new))
+        old_writes, writes = (map_writes(item) if item else {} for item in (old, new))
         for is_old, own, other in ((True, old_writes, writes), (False, writes, old_writes)):
             for cell, values in own.items():
                 for value in sorted(values - other.get(cell, set()) - {...}, key=repr):
@@ -99,7 +83,7 @@ def _iter_differences(releases: Releases, interfaces: Interfaces) -> Iterator[_D
 
 
 def _list_unwritten_values(
-    interfaces: Interfaces, model: Model, cell: _Cell, written: set[object]
+    interfaces: Interfaces, model: Model, cell: Cell, written: set[object]
 ) -> list[Scalar]:
     """Return what a column holds if the release `model` does not give it one of `written`."""
     service = model.services[cell.service]
@@ -126,42 +110,12 @@ def _list_unwritten_values(
     return sorted({value for value in values if value not in written}, key=repr)
 
 
-def _map_writes(operation: Operation) -> _Writes:
-    writes: _Writes = {}
-
-    def add_values(cell: _Cell, values: Iterable[tuple[str, Expression]]) -> None:
-        for name, value in values:
-            if value != NULL:
-                literal = value.value if isinstance(value, Constant) else ...
-                writes.setdefault(cell._replace(member=name), set()).add(literal)
-
-    for send in iter_sends(operation):
-        channel = get_output_channel(send)
-        add_values(_Cell(_get_kind(channel), channel.name, ""), send.values.items())
-    for step in iter_steps(operation.steps):
-        if isinstance(step, Insert | Update):
-            cell = _Cell("table", step.table, "", get_service_name(operation.name))
-            add_values(cell, (step.assignments or {}).items())
-            if isinstance(step, Insert):
-                add_values(cell, (("", Constant(True)), *step.values.items()))
-        elif isinstance(step, Return) and operation.kind == "request":
-            values = (("outcome", Constant(step.status)), *step.values.items())
-            add_values(_Cell("result", operation.name, ""), values)
-    if operation.kind == "request" and can_reach_end(operation.steps):
-        add_values(_Cell("result", operation.name, ""), [("outcome", Constant("ok"))])
-    return writes
-
-
-def _get_kind(channel: Channel) -> str:
-    return "topic" if channel.is_topic else "request"
-
-
 def _collect_sources(old: Operation, new: Operation) -> set[tuple[str, str]]:
     """Return the kind of each cell that both can read, with its service or else its owner."""
     old_channels, channels = ({*map(get_output_channel, iter_sends(item))} for item in (old, new))
     sources = {("result", item.name) for item in old_channels & channels if not item.is_topic}
     if channel := get_channel_of(new):
-        sources.add((_get_kind(channel), channel.name))
+        sources.add((get_channel_kind(channel), channel.name))
     return {*sources, ("table", get_service_name(new.name))}
 
 
@@ -169,8 +123,7 @@ def _compare_readers(
     releases: Releases, difference: _Difference, old: Operation, new: Operation
 ) -> tuple[str, WorkTarget] | None:
     """`own` is the release that writes the value, and `other` the one that can also read it."""
-    kind, owner, member, _ = difference.cell
-    given = Given(member, difference.value, owner * (kind == "table"), owner * (kind == "result"))
+    given = difference.cell.create_given(difference.value)
     sides = [(old, releases.old), (new, releases.new)]
     own_side, other_side = sides if difference.is_old else sides[::-1]
     own, other = compute_reach(*own_side, given), compute_reach(*other_side, given)

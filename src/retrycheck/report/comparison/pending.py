@@ -3,8 +3,10 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 
+from retrycheck.model.intent import ONCE_PER_STEP
 from retrycheck.report.outlines import OperationOutline
 from retrycheck.report.reading import LazyReport
+from retrycheck.schema.intent import get_effect_key
 from retrycheck.schema.locations import Location
 from retrycheck.schema.pending import PendingNames, may_contain_name
 from retrycheck.schema.requirements import get_service_name
@@ -99,7 +101,10 @@ def _select_keys(keys: Iterable[str], tokens: frozenset[str]) -> list[str]:
 
 
 def _uses_declaration(report: LazyReport, name: str, component: str, names: PendingNames) -> bool:
-    """Return whether `component` may declare a subject of the operation `name`, or its facts."""
+    """Return whether `component` may declare a subject of the operation `name`, or its facts.
+
+    It also may call an external of the operation, whose `once_per` covers the calls of both.
+    """
     service_name = get_service_name(name)
     service = report.get_service(service_name)
     assert service is not None
@@ -108,9 +113,17 @@ def _uses_declaration(report: LazyReport, name: str, component: str, names: Pend
     subjects = [name, service_name] if "services" in names.subjects else [name]
     subjects += (k.partition(" ")[2] for k in targets if k.startswith(("topic ", "external ")))
     subjects += (str(f.value) for f in service.facts if f.path == ("operations", name, "pool"))
+    if any(_has_entity_key(report, key) for key in _select_keys(targets, names.targets)):
+        return True
     return any(
         _is_in_component(declaration.location, component) for declaration in declarations
     ) or any(may_contain_name(names.subjects, subject) for subject in subjects)
+
+
+def _has_entity_key(report: LazyReport, key: str) -> bool:
+    kind, _, name = key.partition(" ")
+    effect = report.get_declaration(get_effect_key(name)) if kind == "external" else None
+    return effect is not None and effect.members.get("once_per") not in (None, ONCE_PER_STEP)
 
 
 def _is_in_component(location: Location | None, component: str) -> bool:

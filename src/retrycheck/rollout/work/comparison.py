@@ -18,7 +18,7 @@ from retrycheck.model.steps import (
 from retrycheck.rollout.extensions import iter_observed_targets
 from retrycheck.rollout.operations import find_operation, get_used_binding, get_work_target
 from retrycheck.rollout.releases import Releases
-from retrycheck.rollout.routes import Leaf, get_code
+from retrycheck.rollout.routes import Leaf, get_channel_of, get_code
 from retrycheck.rollout.work.diagrams import ALWAYS, NEVER, Condition, DiagramLimitError, Diagrams
 from retrycheck.rollout.work.guards import Guard, iter_lost_guards, list_guards
 from retrycheck.rollout.work.profiles import Exclusion, OperationProfile, StepProfile
@@ -335,6 +335,7 @@ class _WorkComparer:
                     yield "now overwrites a row that exists" if is_present else "now creates rows"
         if new.is_deleted and not any(old.is_deleted for old in olds):
             yield "is always followed by the delete of its row"
+        yield from self._iter_lost_operands(olds[0], copies)
         old_exits = [old.loop_exit for old in olds if old.loop_exit is not None]
         if old_exits and (new.loop_exit or 0) > max(old_exits):
             yield "is skipped for the elements after a new `return` in its loop"
@@ -349,6 +350,20 @@ class _WorkComparer:
             for guard in self._list_lost_guards(old_case, [case]) if is_chosen else ():
                 if guard.variable.kind == "outcome":
                     yield f"has lost the test of {guard.describe_test()} that chose {literal[0]}"
+
+    def _iter_lost_operands(self, old: StepProfile, copies: list[StepProfile]) -> Iterator[str]:
+        """Another operand, or a test that chooses the value, can replace one that is gone."""
+        for name, old_sources in old.sources.items() if _has_same_target(old, copies[0]) else ():
+            kept = [copy.sources[name] for copy in copies if name in copy.sources]
+            if kept and (sources := frozenset[Source]().union(*kept)) < old_sources:
+                tests = (t for p in copies for t in self._diagrams.list_variables(p.condition))
+                old_tests = self._diagrams.list_variables(old.condition)
+                lost = old_sources.difference(
+                    sources, *(test.sources for test in tests if test not in old_tests)
+                )
+                for source in sorted(s for s in lost if not s.member.endswith(")"))[:1]:
+                    operand = f"{source.owner or 'input'}.{source.member or 'outcome'}"
+                    yield f"no longer computes {name} from {operand}"
 
     def _has_unchecked_key(self, old: StepProfile, new: StepProfile) -> bool:
         external = self._releases.new.externals.get(get_step_target(new.step))
@@ -372,14 +387,26 @@ class _WorkComparer:
             guard if keeps_exclusions else guard._replace(excluded=frozenset())
             for guard in list_guards(diagrams, old)
         ]
-        assigned = _collect_assigned_columns(self._old_service)
         pairs = self._partners.items()
         renamed = {(get_step_target(a.step), get_step_target(b.step)) for a, b in pairs}
 
         def is_same_owner(old_name: str, name: str) -> bool:
             return (old_name, name) in renamed or self._is_same_owner(old_name, name)
 
-        return list(iter_lost_guards(old_guards, guards, is_same_owner, assigned))
+        return list(iter_lost_guards(old_guards, guards, is_same_owner, self._is_set_by_model))
+
+    def _is_set_by_model(self, source: Source) -> bool:
+        """Such a value may never meet an inverted test, whereas one from outside can be any."""
+        if source.owner:
+            is_result = find_operation(self._releases.old, source.owner) is not None
+            return is_result or source in self._assigned_columns
+        channel = get_channel_of(self._old.operation)
+        is_field = source.member in self._old.operation.input.fields
+        return bool(is_field and channel and self._releases.old_routes.list_sends(channel))
+
+    @cached_property
+    def _assigned_columns(self) -> set[Source]:
+        return _collect_assigned_columns(self._old_service)
 
     def _list_lost_exclusions(
         self, release: _Release, old: StepProfile, new: StepProfile

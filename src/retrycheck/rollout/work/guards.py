@@ -4,7 +4,7 @@ A test of an outcome, of the presence of a row or of a version must keep out all
 other test is a business condition, which may change, but not disappear.
 """
 
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from retrycheck.rollout.work.diagrams import NEVER, Condition, Diagrams
@@ -61,16 +61,16 @@ def iter_lost_guards(
     old_guards: Sequence[Guard],
     guards: Sequence[Guard],
     is_same_owner: Callable[[str, str], bool],
-    assigned_columns: Collection[Source],
+    is_set_by_model: Callable[[Source], bool],
 ) -> Iterator[Guard]:
-    """A test of one of `assigned_columns` also counts as lost if it is inverted."""
+    """The test of a value that `is_set_by_model` also counts as lost if it is inverted."""
     unpaired = list(guards)
     for old in sorted(old_guards, key=lambda guard: -len(guard.restricted)):
         if _is_contradicted(old, old_guards, guards):
             yield old
             continue
         if old.variable.kind == "value":
-            is_state = not old.stored_sources.isdisjoint(assigned_columns)
+            is_state = any(map(is_set_by_model, old.stored_sources or old.variable.sources))
             if not _has_successor(old, old_guards, guards, is_same_owner) or (
                 is_state and _is_inverted(old, guards)
             ):

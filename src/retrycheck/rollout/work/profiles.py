@@ -88,7 +88,8 @@ class StepProfile:
     `transaction_index` is set if it commits with a transaction. It `follows_insert` if an earlier
     step inserts its row, and `is_deleted` if a later step always deletes that. `row_name` is the
     name of the term of that row. `literals` has the condition under which a field or column gets
-    a literal. `columns` are those that a write changes, and `updated_columns` those in an old row.
+    a literal, and `sources` what its value is computed from. `columns` are those that a write
+    changes, and `updated_columns` those in an old row.
     """
 
     step: Read | Write | Publish | Call
@@ -100,6 +101,7 @@ class StepProfile:
     transaction_index: int | None
     follows_insert: bool
     literals: dict[tuple[str, Term], Condition]
+    sources: dict[str, frozenset[Source]]
     row_name: bytes = b""
     columns: frozenset[str] = frozenset()
     updated_columns: frozenset[str] = frozenset()
@@ -423,6 +425,10 @@ class OperationProfile:
             for term, case in self._evaluator.evaluate_value(value).items()
             if term.literal is not None
         }
+        sources = defaultdict[str, frozenset[Source]](frozenset)
+        for name, value in members:
+            cases = self._evaluator.evaluate_value(value)
+            sources[name] |= merge_cases(cases).sources if cases else frozenset()
         is_transactional = isinstance(step, Write) or bool(getattr(step, "outbox", None))
         exclusions = {*self._locks, *(transaction.exclusions if transaction else ())}
         tested = iter_nodes(filter(None, [getattr(step, "where", None)]))
@@ -439,6 +445,7 @@ class OperationProfile:
             transaction.index if transaction and is_transactional else None,
             row in self._inserted_rows,
             literals,
+            sources,
         )
         self._inserted_rows.update([row] * isinstance(step, Insert))
         self.steps.append(profile)

@@ -1,9 +1,10 @@
 """Finds what a copy adds to another's topic or external, and services that a policy reserves."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 
 from retrycheck.model.errors import Diagnostic
+from retrycheck.model.intent import ONCE_PER_STEP
 from retrycheck.model.linking.interfaces import Export
 from retrycheck.model.linking.repetitions import map_optional_members
 from retrycheck.model.syntax.parsing import Part
@@ -53,6 +54,44 @@ def iter_added_members(
                 )
                 hint = f"let its owner declare that, {SCOPE_HINT}"
                 yield Diagnostic("invalid-value", message, hint, part.location)
+
+
+def iter_kept_marks(
+    own: Sequence[Part],
+    others: Sequence[Part],
+    head_parts: Sequence[Part],
+    owners: Owners,
+    published_topics: Container[str],
+) -> Iterator[Diagnostic]:
+    """Yield each trusted member that its owner removes, and that another copy would keep in force.
+
+    Without an owner in the policy, that may be any declarer of an external or publisher of a topic.
+    """
+    subjects = set(map(get_subject, own))
+    declared, held = (_map_members(parts, subjects) for parts in (own, head_parts))
+    for part in (part for part in others if get_subject(part) in held):
+        section, name = subject = get_subject(part)
+        own_part = next(each for each in own if get_subject(each) == subject)
+        may_own = section == "externals" or name in published_topics
+        owner = getattr(owners, section).get(name)
+        if owner != get_component(own_part) and (owner or not may_own):
+            continue
+        for member, value in sorted(_map_members([part], subjects).get(subject, {}).items()):
+            is_removed = held[subject].get(member) and not declared[subject].get(member, value)
+            if value and is_removed and _is_trusted(member, part):
+                message = (
+                    f"removing `{member}` from `{section}.{name}` has no effect, because the copy "
+                    f"in {part.fragment.file} still has it"
+                )
+                hint = f"let that component remove it or its copy first, {SCOPE_HINT}"
+                yield Diagnostic("invalid-value", message, hint, own_part.location)
+
+
+def _is_trusted(member: str, part: Part) -> bool:
+    """`open` and a named `once_per` only demand more."""
+    effect = part.compiled.effect if isinstance(part.compiled, Export) else None
+    is_demand = member == "once_per" and effect is not None and effect.once_per != ONCE_PER_STEP
+    return not (is_demand or member in ("open", "bounds"))
 
 
 def _map_members(

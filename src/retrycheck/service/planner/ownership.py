@@ -56,7 +56,7 @@ from retrycheck.service.planner.foreign_bounds import (
     iter_raised_item_counts,
 )
 from retrycheck.service.planner.foreign_facts import iter_foreign_facts, iter_implied_orders
-from retrycheck.service.planner.foreign_members import iter_added_members
+from retrycheck.service.planner.foreign_members import iter_added_members, iter_kept_marks
 from retrycheck.service.planner.quotas import exceeds_quota
 
 _IMPOSED_HINT = (
@@ -95,6 +95,7 @@ def list_foreign_edits(
         *_iter_partial_copies(own, others, head_usage),
         *_iter_foreign_exemptions(own, others, head_parts),
         *iter_added_members(own, others, head_parts, other_head_parts, owners or Owners()),
+        *iter_kept_marks(own, others, head_parts, owners or Owners(), usage.topic_sources),
         *_iter_foreign_fields(usage, other_usage, head_usage),
         *iter_raised_item_counts(usage, other_usage, head_usage),
         *_iter_foreign_services(usage, other_usage, head_usage),

@@ -1,5 +1,4 @@
 # The only publisher sends is_paid: true, so the inverted test charges each order and ships none.
-# expected failure: The gate does not test whether work behind a changed condition stays reachable.
 # The label is model-labelled.
 # expect exit: 3
 topics:

@@ -1,5 +1,4 @@
 # The callee always returns the caller's own tok as winner, so the inverted test never calls the carrier.
-# expected failure: The gate does not test whether work behind a changed condition stays reachable.
 # The label is model-labelled.
 # expect exit: 3
 externals:
