@@ -157,3 +157,11 @@ def test_only_an_affected_obligation_is_incomplete_against_a_later_base(
     if affected_ids is not None:
         report = add_rollout(report, add_affected_ids(None, base, affected_ids))
     assert get_exit_code(report.join_chunks(), render_model(base).join_chunks()) == expected_code
+
+
+def test_blocker_of_an_unfinished_check_is_not_known_once_the_edit_changes_that_check():
+    directory = BUG_DIRECTORY / "gate/fact_reveals_blocker"
+    base, edit = ({"m.yaml": (directory / n).read_bytes()} for n in ("base.yaml", "edit.yaml"))
+    assert get_exit_code(render_files(edit), render_files(base)) == 3
+    unfinished_base = render_files(base, SkippingExecutor("shop.charge"))
+    assert get_exit_code(render_files(edit), unfinished_base) == 4

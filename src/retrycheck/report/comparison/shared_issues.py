@@ -66,6 +66,7 @@ class IssueComparer:
         self._get_list_changes = memoize_by_identity(_MAX_MEMO_COUNT, lambda *a: a[1:])(
             self._compare_lists
         )
+        self._has_changed_check = memoize_by_identity(_MAX_MEMO_COUNT)(_lacks_unfinished_check)
         self._get_goal_changes = memoize_by_identity(
             _MAX_MEMO_COUNT, lambda _, old, new, has_fault: (*old, has_fault, *new)
         )(self._compare_blockers)
@@ -84,10 +85,16 @@ class IssueComparer:
         old_causes, causes = ({issue.cause for issue in iter_issues(each)} for each in (old, new))
         has_fault = not TRANSIENT_CAUSES.isdisjoint(old_causes | old_groups.causes)
         shared = self._get_list_changes(new, old_groups, groups, has_fault)
+        has_changed_check = self._has_changed_check(old_groups, groups) or (
+            old.check_cause in TRANSIENT_CAUSES and old.check_digest != new.check_digest
+        )
         if new.id in shared.goals:
             shared = _unite_changes({g: item for g, item in shared.goals.items() if g != new.id})
         own = self._compare_goal(old, new, has_fault, moved_keys)
         changes = _join_changes([own.changes, shared.changes])
+        if has_changed_check and groups.by_goal:
+            # An unfinished check lists each blocker that it might have, so none of them is known.
+            changes.undecided.append(Issue(new.id, new.check_digest, None, "dependency"))
         if not INCOMPLETE_CAUSES.isdisjoint(causes | groups.causes):
             return changes, False
         self._resolved |= shared.resolved
@@ -131,6 +138,16 @@ class IssueComparer:
             compare_issues(base_issues, new, self._renames, moved_keys, has_fault),
             list_resolved_issues(base_issues, new, self._renames),
         )
+
+
+def _lacks_unfinished_check(old: _Groups, new: _Groups) -> bool:
+    """Tell whether `old` has an unfinished check that the edit may have changed."""
+    return any(
+        all(other.check_digest != item.check_digest for other in new.by_goal.get(goal, ()))
+        for goal, items in (() if TRANSIENT_CAUSES.isdisjoint(old.causes) else old.by_goal.items())
+        for item in items
+        if item.cause in TRANSIENT_CAUSES
+    )
 
 
 def _keep_own_goal(obligation: ObligationReport, groups: _Groups, goal: str) -> ObligationReport:
