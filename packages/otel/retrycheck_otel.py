@@ -5,6 +5,7 @@ Keys, parameters and input fields are recorded as digests, since only their equa
 
 import contextlib
 import hashlib
+import re
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -13,6 +14,13 @@ from opentelemetry.trace import Span, SpanKind
 
 _TRACER = trace.get_tracer("retrycheck_otel")
 _PSYCOPG2_LEVELS = {1: "READ COMMITTED", 2: "REPEATABLE READ", 3: "SERIALIZABLE"}
+_CONTROL_STATEMENT = re.compile(
+    r"\s*(?:(?P<begin>BEGIN|START)\b.*|(?:COMMIT|END|ROLLBACK|ABORT)(?: WORK)?[\s;]*)",
+    re.IGNORECASE,
+)
+# These run SQL, or end a transaction, in a way that is not recorded.
+_UNTRACED_CONNECTION_METHODS = ("query", "reset", "set_isolation_level", "tpc_begin", "select_db")
+_UNTRACED_CURSOR_METHODS = ("callproc", "copy", "copy_expert", "copy_from")
 
 
 def compute_digest(value: object) -> str:
@@ -95,17 +103,23 @@ def trace_engine(engine: Any) -> None:
     def record_query(
         connection: Any, cursor: Any, text: str, parameters: Any, _: Any, is_many: bool
     ) -> None:
-        with get_recorder(connection).record_query(text, None if is_many else parameters, cursor):
-            pass
+        has_rows = is_many and isinstance(parameters, list)
+        get_recorder(connection).record_rows(text, parameters if has_rows else [parameters], cursor)
+
+    def commit(connection: Any) -> None:
+        # The event `commit` precedes the commit, and so does not tell whether it fails.
+        driver_connection = getattr(connection, "dbapi_connection", connection)
+        with _Recorder(driver_connection, engine.dialect.name).record_query("COMMIT"):
+            original_commit(connection)
 
     def record_error(context: Any) -> None:
         if context.connection is not None and not context.connection.invalidated:
             recorder = get_recorder(context.connection)
-            with recorder.record_query(context.statement or "ROLLBACK") as span:
+            with recorder.record_query(context.statement or "ROLLBACK", context.parameters) as span:
                 span.set_attribute("error.type", type(context.original_exception).__name__)
 
     event.listen(engine, "begin", record_begin)
-    event.listen(engine, "commit", lambda item: get_recorder(item).record_control("COMMIT"))
+    original_commit, engine.dialect.do_commit = engine.dialect.do_commit, commit
     event.listen(engine, "rollback", lambda item: get_recorder(item).record_control("ROLLBACK"))
     event.listen(engine, "after_cursor_execute", record_query)
     event.listen(engine, "handle_error", record_error)
@@ -121,6 +135,12 @@ class _Recorder:
     def record_control(self, text: str) -> None:
         with self.record_query(text):
             pass
+
+    def record_rows(self, text: str, rows: list[Any], cursor: Any) -> None:
+        """Record a query that has ended, once for the parameters of each row."""
+        for row in rows:
+            with self.record_query(text, row, cursor if len(rows) == 1 else None):
+                pass
 
     @contextlib.contextmanager
     def record_query(self, text: str, parameters: Any = None, cursor: Any = None) -> Iterator[Span]:
@@ -164,9 +184,16 @@ class TracedConnection(_Proxy):
 
     def __exit__(self, error_type: Any, *details: Any) -> Any:
         # Only the drivers for PostgreSQL commit here.
-        is_committed = error_type is None and hasattr(self._target, "info")
+        is_committed = error_type is None and not getattr(self._target, "closed", True)
         with self._record_end("COMMIT" if is_committed else "ROLLBACK"):
             return self._target.__exit__(error_type, *details)
+
+    def __getattr__(self, name: str) -> Any:
+        if name in _UNTRACED_CONNECTION_METHODS and hasattr(self._target, name):
+            self._record_unknown_call(name)
+        if name == "autocommit" and hasattr(self._target, "get_autocommit"):
+            return self._set_autocommit
+        return super().__getattr__(name)
 
     def cursor(self, *arguments: Any, **options: Any) -> "_TracedCursor":
         return _TracedCursor(self._target.cursor(*arguments, **options), _connection=self)
@@ -184,9 +211,15 @@ class TracedConnection(_Proxy):
         with self._record_end("ROLLBACK"):
             self._target.rollback()
 
+    def close(self) -> None:
+        with self._record_end("ROLLBACK"):
+            self._target.close()
+
     def begin(self) -> None:
+        """MySQL commits the open transaction."""
+        with self._record_end("COMMIT"):
+            self._target.begin()
         self._record_begin()
-        self._target.begin()
 
     @contextlib.contextmanager
     def transaction(self, *arguments: Any, **options: Any) -> Iterator[Any]:
@@ -196,19 +229,40 @@ class TracedConnection(_Proxy):
         try:
             with self._target.transaction(*arguments, **options) as block:
                 yield block
-        finally:
-            is_committed = block is not None and block.status.name == "COMMITTED"
-            if not is_nested:
-                with self._record_end("COMMIT" if is_committed else "ROLLBACK"):
-                    pass
-            elif not is_committed:
-                self._recorder.record_control("ROLLBACK TO SAVEPOINT")
+        except BaseException:
+            # psycopg sets the status before it sends the COMMIT.
+            self._record_block_end(block, is_nested, is_failed=True)
+            raise
+        self._record_block_end(block, is_nested, is_failed=False)
+
+    def _record_block_end(self, block: Any, is_nested: bool, is_failed: bool) -> None:
+        is_committed = block is not None and block.status.name == "COMMITTED"
+        if not is_nested:
+            with self._record_end("COMMIT" if is_committed else "ROLLBACK") as span:
+                if span is not None and is_committed and is_failed:
+                    span.set_attribute("error.type", "commit")
+        elif is_failed or not is_committed:
+            self._recorder.record_control("ROLLBACK TO SAVEPOINT")
+
+    def _set_autocommit(self, value: bool) -> None:
+        """MySQL commits the open transaction when autocommit is turned on."""
+        is_committed = value and not self._target.get_autocommit()
+        with self._record_end("COMMIT") if is_committed else contextlib.nullcontext():
+            self._target.autocommit(value)
+
+    def _record_unknown_call(self, name: str) -> None:
+        """`conform` does not understand this text, and so leaves the attempt unverified."""
+        self._recorder.record_control(f"CALL {name}()")
+
+    def _format_query(self, query: Any) -> str:
+        text = query.as_string(self._target) if hasattr(query, "as_string") else query
+        return str(text.decode(errors="replace") if isinstance(text, bytes) else text)
 
     def _record_query(self, query: Any, parameters: Any, cursor: Any) -> Any:
-        if not _is_autocommit(self._target):
+        if control := _CONTROL_STATEMENT.fullmatch(text := self._format_query(query)):
+            self._is_open = bool(control["begin"])
+        elif not _is_autocommit(self._target):
             self._record_begin()
-        text = query.as_string(self._target) if hasattr(query, "as_string") else query
-        text = text.decode(errors="replace") if isinstance(text, bytes) else text
         return self._recorder.record_query(text, parameters, cursor)
 
     def _record_begin(self) -> None:
@@ -235,10 +289,8 @@ class _TracedCursor(_Proxy):
         return iter(self._target)
 
     def __getattr__(self, name: str) -> Any:
-        if name in ("callproc", "copy", "copy_expert", "copy_from"):
-            # `conform` does not understand this text, and so leaves the attempt unverified.
-            with self._connection._record_query(f"CALL {name}()", None, None):
-                pass
+        if name in _UNTRACED_CURSOR_METHODS and hasattr(self._target, name):
+            self._connection._record_unknown_call(name)
         return self._connection if name == "connection" else super().__getattr__(name)
 
     def stream(self, query: Any, parameters: Any = None, **options: Any) -> Iterator[Any]:
@@ -252,8 +304,13 @@ class _TracedCursor(_Proxy):
         return self if result is self._target else result
 
     def executemany(self, query: Any, rows: Any, **options: Any) -> Any:
-        with self._connection._record_query(query, None, self._target):
+        connection, rows = self._connection, list(rows)
+        if not rows:
             return self._target.executemany(query, rows, **options)
+        with connection._record_query(query, rows[0], self._target if len(rows) == 1 else None):
+            result = self._target.executemany(query, rows, **options)
+        connection._recorder.record_rows(connection._format_query(query), rows[1:], None)
+        return result
 
 
 def _is_autocommit(connection: Any) -> bool:

@@ -6,6 +6,7 @@ import pytest
 
 from retrycheck.cli.main import main
 from tests.conformance.support import Result
+from tests.databases.engines import Mysql
 from tests.support.cluster import wait_until
 from tests.support.postgres import PostgresServer
 
@@ -30,6 +31,12 @@ def conform(tmp_path, monkeypatch, capsys):
 @pytest.fixture(scope="session")
 def database_server():
     with PostgresServer() as server:
+        yield server
+
+
+@pytest.fixture(scope="session")
+def mysql_server():
+    with Mysql().run_server() as server:
         yield server
 
 

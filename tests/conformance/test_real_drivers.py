@@ -1,11 +1,13 @@
 """Spans that real instrumentation records for a handler on PostgreSQL."""
 
+import json
 import subprocess
 import sys
 
 import pytest
 
 from tests.conformance.support import get_service_environment
+from tests.databases.engines import run_sql
 
 MODEL = """\
 topics:
@@ -119,6 +121,15 @@ DRIFTS = {
     "engine_in_autocommit": ORM_HANDLER.replace("SERIALIZABLE", "AUTOCOMMIT"),
     "commit_through_cursor": PLAIN_HANDLER.replace(INSERT, f"{INSERT}; cursor.connection.commit()"),
     "chained_execute": PLAIN_HANDLER.replace(INSERT, f"{INSERT}.execute({SECOND_WRITE})"),
+    "closed_in_block": PLAIN_HANDLER.replace(
+        "[count - 1])", "[count - 1]); cursor.close(); connection.close()"
+    ),
+    "several_rows": PLAIN_HANDLER.replace(
+        INSERT,
+        INSERT.replace("execute", "executemany").replace(
+            "[order_id]", "[[order_id], [f'{order_id}b']]"
+        ),
+    ),
     "stream": PLAIN_HANDLER.replace(INSERT, f"{INSERT}; list(cursor.stream({SECOND_WRITE}))"),
 }
 
@@ -133,3 +144,71 @@ def test_helper_records_each_commit_and_write(conform, database_server, handler,
     command = [sys.executable, "-c", PROGRAM.format(handler=handler), url, SCHEMA]
     traces = subprocess.check_output(command, env=get_service_environment(), text=True)
     assert conform(MODEL, sql=SCHEMA, traces=traces).exit_code == exit_code
+
+
+@pytest.mark.parametrize("handler", [WRAPPER + DRIVER_HANDLER, ORM_HANDLER], ids=["block", "orm"])
+def test_helper_records_a_commit_that_fails(conform, database_server, handler):
+    schema = SCHEMA + "ALTER TABLE inbox ADD FOREIGN KEY (id) REFERENCES stock (sku) "
+    schema += "INITIALLY DEFERRED;"
+    handler = handler.replace("UniqueViolation", "IntegrityError")
+    url = database_server.get_url(database_server.create_database())
+    command = [sys.executable, "-c", PROGRAM.format(handler=handler), url, schema]
+    traces = subprocess.check_output(command, env=get_service_environment(), text=True)
+    model = MODEL.replace("on_error: {return: duplicate}", "")
+    assert "can only fail" in conform(model, sql=schema, traces=traces).get_mismatch()
+
+
+MYSQL_PROGRAM = """\
+import json
+import sys
+import pymysql
+import retrycheck_otel as otel
+from opentelemetry import trace
+from opentelemetry.exporter.otlp.json.file import FileSpanExporter
+from opentelemetry.sdk.trace import TracerProvider
+from opentelemetry.sdk.trace.export import SimpleSpanProcessor
+
+provider = TracerProvider()
+provider.add_span_processor(SimpleSpanProcessor(FileSpanExporter()))
+trace.set_tracer_provider(provider)
+connection = otel.TracedConnection(pymysql.connect(**json.loads(sys.argv[1])), "mysql")
+for _ in range(2):
+    with otel.record_delivery("orders", "1"):
+        connection.cursor().execute("DELETE FROM items WHERE part = %s", [7])
+        exec(sys.argv[2])
+        connection.cursor().execute("DELETE FROM history WHERE part = %s", [7])
+        connection.commit()
+"""
+MYSQL_MODEL = """\
+topics: {orders: {fields: {id: string}, identity: id}}
+services:
+  shop:
+    tables: {items: {key: part}, history: {key: part}}
+    operations:
+      handle:
+        subscribe: orders
+        steps:
+          isolation: mysql_repeatable_read
+          transaction: [{delete: items, key: input.id}, {delete: history, key: input.id}]
+"""
+
+
+@pytest.mark.parametrize(
+    ("code", "exit_code"),
+    [
+        ("pass", 0),
+        ("connection.begin()", 1),
+        ("connection.autocommit(True); connection.autocommit(False)", 1),
+        ("connection.close(); connection.connect()", 1),
+        ("connection.query('COMMIT')", 3),
+    ],
+)
+def test_helper_records_the_implicit_commits_of_mysql(conform, mysql_server, code, exit_code):
+    with mysql_server.connect() as connection:
+        address = {"host": connection.host, "port": connection.port, "ssl_disabled": True}
+        for table in ("items", "history"):
+            run_sql(connection, f"REPLACE INTO {table} (part, number, amount) VALUES (7, 1, 1)")
+    options = json.dumps(address | {"user": "root", "database": "schedules"})
+    command = [sys.executable, "-c", MYSQL_PROGRAM, options, code]
+    traces = subprocess.check_output(command, env=get_service_environment(), text=True)
+    assert conform(MYSQL_MODEL, traces=traces).exit_code == exit_code

@@ -36,6 +36,7 @@ PARTITIONED = TABLE.replace(" UNIQUE);", ") PARTITION BY HASH (order_id);")
 PARTITION = "TABLE part PARTITION OF payments FOR VALUES WITH (MODULUS 1, REMAINDER 0);"
 FUNCTION = """CREATE FUNCTION erase() RETURNS trigger LANGUAGE plpgsql
 AS $$ BEGIN DELETE FROM payments; RETURN NULL; END $$;"""
+CASCADE = f"{ALTER} ADD FOREIGN KEY (order_id) REFERENCES orders ON DELETE CASCADE;"
 LONG_NAME = "i" * 70
 MISSING = "missing-unique-index: table shop.payments: (order_id)"
 COARSE = "collation: table shop.payments: order_id"
@@ -111,6 +112,73 @@ CASES = {
         "CREATE TRIGGER t AFTER INSERT ON audit EXECUTE FUNCTION erase();",
         "trigger: table audit: t",
     ),
+    "generated key": (
+        KEYED.replace("text NOT", "text GENERATED ALWAYS AS (amount::text) STORED NOT"),
+        "generated-column: table shop.payments: order_id",
+    ),
+    "identity as key": (
+        KEYED.replace("text NOT", "int GENERATED ALWAYS AS IDENTITY NOT"),
+        "generated-column: table shop.payments: order_id",
+    ),
+    "date as key": (KEYED.replace("id text", "id date"), "type: table shop.payments: order_id"),
+    "operator class": (
+        TABLE + INDEX.replace(")", " bpchar_ops)"),
+        "option: table shop.payments: bpchar_ops",
+    ),
+    "known options": (
+        TABLE.replace(");", ") USING heap WITH (fillfactor = 70);")
+        + INDEX.replace(")", " text_pattern_ops DESC NULLS LAST) WITH (fillfactor = 70)")
+        + f"{ALTER} ADD day timestamp(3) with time zone DEFAULT now() + interval '1 day' NOT NULL,"
+        "ADD code text DEFAULT 'c' || gen_random_uuid()::text UNIQUE, ALTER day SET STATISTICS 9;",
+        None,
+    ),
+    "short random code": (
+        f"{KEYED}{ALTER} ADD code text DEFAULT left(gen_random_uuid()::text, 1) UNIQUE;",
+        "undeclared-unique-index: table shop.payments: (code)",
+    ),
+    "cascade": (
+        f"{KEYED} CREATE TABLE orders (id text PRIMARY KEY); {CASCADE}",
+        "cascade: table shop.payments: (order_id)",
+    ),
+    "dropped cascade": (
+        f"{KEYED} CREATE TABLE orders (id text PRIMARY KEY); {CASCADE}"
+        f"{ALTER} DROP CONSTRAINT payments_order_id_fkey;",
+        None,
+    ),
+    "trigger with the name of the index": (
+        f"{TABLE}{FUNCTION} CREATE TRIGGER u AFTER INSERT ON payments EXECUTE FUNCTION erase();"
+        f"{INDEX} DROP INDEX u;",
+        MISSING,
+    ),
+    "index renamed as a table": (
+        f"{TABLE}{INDEX} ALTER TABLE IF EXISTS u RENAME TO v; DROP INDEX IF EXISTS v;",
+        MISSING,
+    ),
+    "trigger through a view": (
+        f"{KEYED} CREATE VIEW v AS SELECT * FROM payments; {FUNCTION.replace('payments', 'v')}"
+        "CREATE FUNCTION erase(int) RETURNS int LANGUAGE sql AS 'SELECT 1';"
+        "CREATE VIEW w AS SELECT 1 AS id;"
+        "CREATE TRIGGER t INSTEAD OF INSERT ON w FOR EACH ROW EXECUTE FUNCTION erase();",
+        "trigger: view w: t",
+    ),
+    "trigger with dynamic code": (
+        KEYED
+        + FUNCTION.replace("DELETE FROM payments", "EXECUTE NEW.command")
+        + "CREATE TABLE jobs (command text);"
+        "CREATE TRIGGER t AFTER INSERT ON jobs FOR EACH ROW EXECUTE FUNCTION erase();",
+        "trigger: table jobs: t",
+    ),
+    "table in a comment of a trigger": (
+        KEYED
+        + FUNCTION.replace("DELETE FROM payments;", "-- as for payments\n")
+        + "CREATE TABLE jobs (id int);"
+        "CREATE TRIGGER t AFTER INSERT ON jobs EXECUTE FUNCTION erase();",
+        None,
+    ),
+    "collation with a true in its locale": (
+        COLLATION.replace("level2", "level2-kn-true") + TABLE + INDEX.replace(")", " COLLATE ci)"),
+        COARSE,
+    ),
     "unlogged outbox": (
         f"{KEYED} ALTER TABLE outbox SET UNLOGGED;",
         "durability: outbox shop.outbox",
@@ -145,6 +213,19 @@ MYSQL = OUTBOX + KEYED.replace("payments", "`payments`").replace(");", ") COLLAT
         (MYSQL.replace(" COLLATE=utf8mb4_bin", ""), "collation"),
         (f"{MYSQL}{ALTER} CONVERT TO CHARACTER SET utf8mb4;", "collation"),
         (f"{MYSQL}{ALTER} COMMENT='a' ENGINE=MyISAM;", "durability"),
+        (f"{MYSQL}{ALTER} MODIFY order_id nvarchar(9) NOT NULL;", "collation"),
+        (f"{MYSQL}{ALTER} MODIFY order_id varchar(9) ASCII NOT NULL;", "option"),
+        (f"{MYSQL}{ALTER} MODIFY amount int NOT NULL ON UPDATE now();", "generated-column"),
+        (MYSQL.replace("_bin;", "_bin TTL = day + INTERVAL 1 DAY;"), "option"),
+        (MYSQL.replace("_bin;", "_bin ROW_FORMAT=DYNAMIC, COMMENT 'a' AUTO_INCREMENT=7;"), None),
+        (f"/*M!999999\\- enable the sandbox mode */ {MYSQL}", None),
+        (f"{MYSQL} /*M!100100 DROP INDEX order_id ON payments */;", "statement-not-understood"),
+        (f"{MYSQL} SET GLOBAL innodb_flush_log_at_trx_commit = 0;", "statement-not-understood"),
+        (
+            f"{MYSQL} DROP INDEX order_id ON payments;"
+            f"CREATE PROCEDURE p() BEGIN IF 1 THEN SELECT 1; END IF; {INDEX} END;",
+            "missing-unique-index",
+        ),
         (f"SET default_storage_engine=MyISAM; {MYSQL}", "statement-not-understood"),
         (f"{MYSQL} CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO DELETE FROM payments;", "trigger"),
     ],
@@ -164,6 +245,22 @@ RELAX = f"CREATE FUNCTION relax() RETURNS int LANGUAGE plpgsql AS $$ BEGIN {DROP
     [
         f"{RELAX} DO $$ DECLARE n int; BEGIN n := relax(); END $$;",
         f"{RELAX} UPDATE payments SET amount = relax();",
+        f"{RELAX} INSERT INTO payments VALUES ('a', relax());",
+        "DO $$ BEGIN DROP /* all */ SCHEMA public CASCADE; END $$;",
+        "WITH job AS (SELECT cron.schedule('0 0 * * *', 'TRUNCATE payments')) SELECT 1;",
+        "UPDATE pg_index SET indisunique = false;",
+        "CREATE EVENT TRIGGER e ON ddl_command_end EXECUTE FUNCTION relax();",
+        "CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p;",
+        "CREATE SCHEMA other CREATE TABLE payments (order_id text);",
+        "CREATE SEQUENCE s MAXVALUE 2 CYCLE;",
+        "ALTER DATABASE shop SET default_transaction_isolation = 'read committed';",
+        "ALTER ROLE shop SET synchronous_commit = false;",
+        "SET default_table_access_method = columnar;",
+        "DROP INDEX IF EXISTS ${index};",
+        'CREATE TABLE IF NOT EXISTS "Payments" (order_id text);',
+        "BEGIN; CREATE INDEX ON payments (amount);",
+        "\\connect other",
+        "\n--changeset a:2 context:test\nCREATE INDEX ON payments (amount);",
         "DROP COLLATION exact CASCADE;",
         "DROP EXTENSION citext CASCADE;",
         "CREATE TEMP TABLE payments (order_id text);",
@@ -196,6 +293,10 @@ def test_outbox_has_the_columns_of_its_binding(conform):
         ({"2_note.sql/up.sql": "", "2_note.sql/down.sql": DROP, "README.md": ""}, 0),
         ({"V2__DropIndex.java": ""}, 3),
         ({"changelog.yaml": ""}, 3),
+        ({"changelog.json": '{"databaseChangeLog": []}'}, 3),
+        ({"V2__add.sql": "", "V2__add.sql.conf": "shouldExecute=false"}, 3),
+        ({"V2__drop.sql": DROP, "V3_add.sql": ADD}, 3),
+        ({"2.up.sql": f"-- Up Migration\n-- Down Migration\n{DROP}"}, 1),
         ({"2.sql": f"-- Down migration is not possible.\n{DROP}"}, 1),
         ({"V2__drop.sql": f"-- Down migration\n{DROP}"}, 1),
         ({"2.sql": f"-- !Ups\n{DROP}\n-- !Downs\n{ADD}"}, 1),
@@ -209,3 +310,20 @@ def test_only_undo_migrations_are_skipped(conform, files, exit_code):
     result = conform(MODEL, "--sql", "migrations")
     assert result.exit_code == exit_code
     assert exit_code or "skipped-files: schema" in result.list_codes("note")
+
+
+@pytest.mark.parametrize(("first", "second", "exit_code"), [("1_a", "2_b", 0), ("a", "b", 3)])
+def test_order_of_migrations_needs_numbers(conform, first, second, exit_code):
+    Path("migrations").mkdir()
+    Path(f"migrations/{first}.sql").write_text(OUTBOX + KEYED + DROP)
+    Path(f"migrations/{second}.sql").write_text(ADD)
+    assert conform(MODEL, "--sql", "migrations").exit_code == exit_code
+
+
+def test_linked_directory_of_migrations_is_unverified(conform):
+    for name in ("migrations", "common"):
+        Path(name).mkdir()
+    Path("migrations/V1__create.sql").write_text(OUTBOX + KEYED)
+    Path("migrations/common").symlink_to("../common")
+    result = conform(MODEL, "--sql", "migrations")
+    assert result.list_codes() == ["statement-not-understood: common"]

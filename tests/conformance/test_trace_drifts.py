@@ -232,3 +232,26 @@ def test_sarif_names_files_from_the_repository_and_locates_each_result(conform, 
     locations = [result["locations"][0]["physicalLocation"] for result in results]
     assert {location["artifactLocation"]["uri"] for location in locations} == {"shop/model.yaml"}
     assert "{{other}}" in results[-1]["message"]["text"]
+
+
+@pytest.mark.parametrize(
+    ("field", "schema", "code"),
+    [
+        ("count", {"type": "integer"}, None),
+        ("count", {"type": "number"}, "type"),
+        ("count", {"type": "object"}, "type"),
+        ("count", {"type": ["integer", "string"]}, "type"),
+        ("id", {"type": ["integer", "string"]}, None),
+        ("id", {"const": None}, "nullability"),
+        ("id", {"const": "unknown"}, "values"),
+        ("id", {"$ref": "#/channels/orders/x-id", "nullable": True}, "nullability"),
+    ],
+)
+def test_type_of_a_field_is_compared(conform, field, schema, code):
+    model = create_model(INSERT_STEP).replace("string}", "string, count: int}", 1)
+    message = create_message(id={"type": "string"}, count={"type": "integer"})
+    message["payload"]["properties"][field] = schema
+    document = json.loads(create_document(message))
+    document["channels"]["orders"]["x-id"] = {"type": "string"}
+    findings = conform(model, asyncapi=json.dumps(document)).list_findings()
+    assert [finding["code"] for finding in findings] == [code] * bool(code)

@@ -355,6 +355,13 @@ def test_each_form_of_a_file_gives_the_same_result(conform, convert):
     assert "1 attempt in" in result.output
 
 
+@pytest.mark.parametrize("convert", [gzip.compress, zstandard.compress, compress_requests])
+def test_truncated_file_is_bad_input(conform, convert):
+    content = encode_traces(create_delivery(*BOTH)).encode()
+    Path("traces").write_bytes(convert(content) + convert(content)[:-20])
+    assert conform(create_model(BOTH_STEPS), "--traces", "traces").exit_code == 2
+
+
 @pytest.mark.parametrize("line", ['{"resourceSpans":[{', '{"data":[]}', "[1]", "\0\0\1\n\2"])
 def test_line_that_is_not_otlp_is_bad_input(conform, line):
     result = conform(create_model(INSERT_STEP), traces=encode_traces(create_query(READ)) + line)

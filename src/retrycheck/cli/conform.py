@@ -27,8 +27,8 @@ of the model. See docs/conformance.md.
 SQL files are applied in the order given, without a database, and names are compared without case. A
 directory is read at any depth, in the order of Flyway's versions from its last baseline, or else by
 name, with numbers in numeric order. Undo migrations are skipped: `U1__x.sql`, `x.down.sql`, and the
-down sections of goose, sql-migrate and dbmate. For Alembic, pass the output of `alembic upgrade
-head --sql`.
+down sections of goose, sql-migrate and dbmate. A file that a tool may omit, or whose order is
+unknown, is unverified. For Alembic, pass the output of `alembic upgrade head --sql`.
 
 AsyncAPI payloads can be JSON Schema or Avro. `$ref` resolves local files, and a URL is an error.
 Traces can be plain, or compressed with zstd or gzip.

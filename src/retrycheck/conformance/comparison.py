@@ -9,7 +9,7 @@ from retrycheck.conformance.apis.comparison import compare_channels
 from retrycheck.conformance.bindings import Bindings, apply_acceptances, check_bindings
 from retrycheck.conformance.declarations import DeclaredModel
 from retrycheck.conformance.findings import Comparison
-from retrycheck.conformance.sql.comparison import compare_catalog, find_surrogate_keys
+from retrycheck.conformance.sql.comparison import compare_catalog
 from retrycheck.conformance.sql.statements import read_catalog
 from retrycheck.conformance.traces.comparison import compare_traces
 
@@ -29,18 +29,15 @@ def compare_sources(
     """Raises `InputError`."""
     check_bindings(bindings, model)
     services = model.select_services(service_name)
-    comparisons, surrogate_keys = [], {}
+    comparisons, catalog = [], None
     if sources.sql:
         catalog = read_catalog(sources.sql, bindings.dialect)
-        surrogate_keys = {item.name: find_surrogate_keys(item) for item in catalog.tables.values()}
         comparisons.append(compare_catalog(services, catalog, bindings))
     if sources.asyncapi:
         channels = read_channels(sources.asyncapi)
         comparisons.append(compare_channels(model, services, channels, bindings))
     if sources.traces:
-        comparisons.append(
-            compare_traces(model, services, sources.traces, bindings, surrogate_keys)
-        )
+        comparisons.append(compare_traces(model, services, sources.traces, bindings, catalog))
     findings = [finding for comparison in comparisons for finding in comparison.findings]
     findings = apply_acceptances(list(dict.fromkeys(findings)), bindings)
     findings.sort(key=lambda finding: _LABEL_ORDER.index(finding.label))

@@ -29,8 +29,8 @@ from retrycheck.schema.locations import Location
 class FieldType(NamedTuple):
     """The type of a field or column, in the model or in a source.
 
-    `kind` is `string`, `int`, `bool` or `list_of`, or empty if any may stand for it. `literals`
-    holds the values of an enumeration.
+    `kind` is `string`, `int`, `bool` or `list_of`, or empty if any may stand for it. A source can
+    have other kinds, and alternatives that ` or ` joins. `literals` are those of an enumeration.
     """
 
     kind: str

@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from retrycheck.conformance.bindings import normalize_name
 from retrycheck.conformance.declarations import FieldType
 from retrycheck.conformance.findings import Finding, format_names
@@ -19,13 +21,18 @@ def compare_types(subject: str, declared: FieldType, actual: FieldType) -> Itera
         message = "The model says that it is `optional`, and the source requires a value."
         yield create_finding("nullability", message, "Remove `optional` from its type.")
     # An identifier of any type is a `string` of the model, and MySQL's Booleans are integers.
-    is_compatible = declared.kind == actual.kind or (declared.kind, actual.kind) in (
-        ("string", "int"),
-        ("bool", "int"),
+    compatible_kinds = {"string": ("int", "number", "object"), "bool": ("int",)}.get(
+        declared.kind, ()
+    )
+    is_compatible = all(
+        kind in (declared.kind, *compatible_kinds) for kind in actual.kind.split(" or ")
     )
     if declared.kind and actual.kind and not is_compatible:
         message = f"Its type is `{actual.kind}`, and `{declared.kind}` in the model."
-        yield create_finding("type", message, "Correct the type.")
+        finding = create_finding("type", message, "Correct the type.")
+        # A `number` can hold only integers, or be an amount that the model counts in cents.
+        is_number = (declared.kind, actual.kind) == ("int", "number")
+        yield replace(finding, label="unverified") if is_number else finding
     declared_values = set(map(normalize_name, declared.literals))
     actual_values = set(map(normalize_name, actual.literals))
     if declared_values and actual_values and declared_values != actual_values:

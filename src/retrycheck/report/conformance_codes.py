@@ -13,12 +13,19 @@ CONFORMANCE_EXPLANATIONS = {
     "durability": "SQL: a table, an outbox or a partition is `UNLOGGED`, or its engine has no "
     "transactions.",
     "trigger": "SQL, unverified: the table has a trigger, a rule or row-level security, or is "
-    "named in the code of an event or of another table's trigger.",
-    "skipped-files": "SQL, a note: these files of a directory undo a migration.",
+    "named in the code of an event or of another table's trigger, or such code is dynamic SQL.",
+    "option": "SQL, unverified: a table, a column or a unique index has an option that is not "
+    "known to be harmless, such as a TTL, an access method or an operator class.",
+    "cascade": "SQL, unverified: a foreign key deletes or changes the table's rows when a row of "
+    "another table is deleted, and the model does not show that none is.",
+    "generated-column": "SQL: the database computes a column that the model's steps write.",
+    "skipped-files": "SQL, a note: these files of a directory are no forward migrations.",
     "unmodelled-tables": "SQL, a note: the model lacks these tables of the schema.",
     "nullability": "SQL and AsyncAPI: a key column can be null, or another column or a field is "
     "nullable on only one side. A property that is not `required` is nullable.",
-    "type": "SQL and AsyncAPI: an `int` or a `bool` of the model has another type in the source.",
+    "type": "SQL and AsyncAPI: an `int` or a `bool` of the model has another type in the source, "
+    "or a key is a floating-point number. It is unverified for a JSON `number`, and for a key "
+    "whose type may merge two values, such as a lone `date` or `numeric`.",
     "values": "SQL and AsyncAPI: an enumeration has other values than the model's list.",
     "missing-channel": "AsyncAPI: the document lacks a topic that the service uses in the model.",
     "undeclared-topic": "AsyncAPI: the model lacks a topic that the document uses.",
@@ -45,23 +52,29 @@ CONFORMANCE_EXPLANATIONS = {
     "`poll`. A return and an acknowledgement must follow the end of the last "
     "step, unless the operation's facts say that messages can be dropped.",
     "key": "Traces: two attempts of one input use different keys in a step, or a key does not "
-    "follow the recorded fields as the model's does. It is unverified if no retry shows the key of "
-    "a call.",
+    "follow the recorded fields as the model's does. It is unverified if the key may be random, "
+    "since no retry shows it, or a constant, since all attempts used one.",
+    "clause": "Traces, unverified: a statement agrees with its step, but for a part that may "
+    "change its rows: a further or another test, a join, an offset, a computed key, or several "
+    "changed rows. `ignored_columns` in the bindings allows the tests of a column.",
+    "amount": "Traces, unverified: a step assigns or adds an `int` of the input, or adds a "
+    "literal, and the statement has another number or the other sign.",
     "other-services": "Traces, a note: the spans of these services were not compared.",
     "relay": "Traces: the relay of an outbox commits the update or the delete of a row before the "
     "broker has confirmed its message. It is unverified if the statement may cover a row that was "
-    "not published.",
+    "not published, if the relay's query may skip rows, or if the relay omits a topic.",
     "unobserved": "Traces, unverified: no attempt executes an operation, a step, or the empty "
     "branch of an `if`.",
     "transactions": "Traces, unverified: no span shows where transactions begin and end.",
     "topic": "Traces, unverified: no span shows the topic.",
     "message": "Traces, unverified: no span shows the type of the message.",
-    "outside-attempt": "Traces, unverified: work has no entry span above it.",
+    "outside-attempt": "Traces, unverified: work or an acknowledgement has no entry span above it.",
     "unsupported-step": "Traces, unverified: the operation is a durable workflow, or has a "
     "`signal`.",
     "limit": "Traces, unverified: one attempt can be matched with the steps in over 20,000 ways.",
-    "statement-not-understood": "SQL, unverified: a statement may change the schema, as `CALL`, "
-    "`\\i` or a `DO` block with DDL may, or a migration is not SQL. A dump has none of those. "
-    "Traces, unverified: a statement is a `CALL`, a `MERGE`, a function or a rollback to a "
-    "savepoint. Or work overlaps the next step, or a write is on another connection than its lock.",
+    "statement-not-understood": "SQL, unverified: a statement, a function or a setting is not "
+    "known to leave the schema unchanged, or it is unknown whether and when a tool applies a file. "
+    "A dump has few of those. Traces, unverified: a query has no text, or is a `CALL`, a `MERGE` "
+    "or a rollback to a savepoint, or has a clause, a function or a setting that is not known. Or "
+    "work overlaps the next step, or a write is on another connection than its lock.",
 }

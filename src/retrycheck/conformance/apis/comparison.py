@@ -37,7 +37,8 @@ def compare_channels(
         documented.add(name)
         if name in model.topics:
             comparison = _TopicComparison(name, model.topics[name], channel, bindings)
-            findings += comparison.iter_findings(uses.get(name, {}))
+            topics = [item.topic for service in services for item in service.operations.values()]
+            findings += comparison.iter_findings(uses.get(name, {}), topics.count(name))
         elif channel.actions and not matches_any(channel.address, bindings.ignore.topics):
             message = f"The application uses the channel to {channel.actions[0].kind} messages."
             hint = "Declare the topic, set a topic's `name` in the bindings, or `ignore` it there."
@@ -86,8 +87,9 @@ class _TopicComparison:
         self._binding = bindings.get_topic(name)
         self._types = {key: self._find_type(item) for key, item in channel.messages.items()}
 
-    def iter_findings(self, uses: dict[_Use, Location]) -> Iterator[Finding]:
+    def iter_findings(self, uses: dict[_Use, Location], subscriber_count: int) -> Iterator[Finding]:
         yield from self._compare_uses(uses)
+        yield from self._compare_subscribers(subscriber_count)
         topic, channel = self._topic, self._channel
         readable = {}
         for key, message in channel.messages.items():
@@ -145,6 +147,22 @@ class _TopicComparison:
                     "undeclared-operation", member, text, self._topic.location, location, hint
                 )
 
+    def _compare_subscribers(self, subscriber_count: int) -> Iterator[Finding]:
+        receivers = [action for action in self._channel.actions if action.kind == "receive"]
+        for key in self._channel.messages:
+            actions = {action.location: action for action in receivers if key in action.messages}
+            if 0 < subscriber_count < len(actions):
+                action = list(actions.values())[-1]
+                yield Finding(
+                    "unverified",
+                    "undeclared-operation",
+                    f"{self._subject}: {action.name}",
+                    f"{len(actions)} operations receive {key}; the model has {subscriber_count}.",
+                    self._topic.location,
+                    action.location,
+                    "Add the subscriber. If they are one handler, `accept` this in the bindings.",
+                )
+
     def _compare_fields(
         self, prefix: str, fields: dict[str, FieldType], messages: list[Message]
     ) -> Iterator[Finding]:
@@ -154,6 +172,12 @@ class _TopicComparison:
             path = self._binding.fields.get(name, name)
             if actual := united.get(path) or by_normalized_path.get(normalize_name(path)):
                 yield from compare_types(f"{self._subject}: {prefix}{name}", declared, actual)
+                if self._topic.identity == (name,) and len(actual.literals) == 1:
+                    text = "The identity is a constant, so all messages are duplicates of one."
+                    hint = "Choose the field that differs between messages."
+                    yield self._create_finding(
+                        "values", name, text, declared.location, actual.location, hint
+                    )
                 continue
             text = f"The message has no field or header {path}."
             hint = "Correct the name, or map it to a path with `fields` in the bindings."

@@ -22,6 +22,8 @@ _KINDS = {
     "string": "string",
     "boolean": "bool",
     "array": "list_of",
+    **dict.fromkeys(("number", "float", "double"), "number"),
+    **dict.fromkeys(("object", "record", "map"), "object"),
 }
 
 
@@ -61,12 +63,20 @@ def unite_fields(alternatives: list[Fields]) -> Fields:
         types = [alternative[path] for alternative in alternatives if path in alternative]
         literals = [literal for item in types for literal in item.literals]
         fields[path] = FieldType(
-            types[0].kind if len({item.kind for item in types}) == 1 else "",
+            _unite_kinds({item.kind for item in types}),
             len(types) < len(alternatives) or any(item.is_optional for item in types),
             tuple(dict.fromkeys(literals)) if all(item.literals for item in types) else (),
             types[0].location,
         )
     return fields
+
+
+def _unite_kinds(kinds: set[str]) -> str:
+    return (
+        ""
+        if "" in kinds
+        else " or ".join(sorted({k for kind in kinds for k in kind.split(" or ")}))
+    )
 
 
 def _make_optional(fields: Fields) -> Fields:
@@ -84,6 +94,7 @@ class _Flattener:
     def flatten_json(
         self, node: Node, path: str, ancestors: tuple[int, ...], required: tuple[str, ...] = ()
     ) -> Fields:
+        is_nullable = get_flag(node, "nullable")
         location, node = node.get_key_location(), self._resolver.resolve_node(node)
         if self._is_too_deep(node, path, ancestors):
             return {path: FieldType("", False, (), location)}
@@ -91,12 +102,12 @@ class _Flattener:
         parts = list(map(self._resolver.resolve_node, list_items(node, "allOf")))
         required += tuple(name for part in (node, *parts) for name in list_texts(part, "required"))
         types = [_get_type_name(item) for item in list_items(node, "type")]
-        values = list_items(node, "enum") or list_items(node, "const")
+        values = list_items(node, "enum") or [
+            v for k, v in get_mapping(node).items() if k == "const"
+        ]
         kinds = {_KINDS.get(name, "") for name in types if name != "null"}
         literals = tuple(get_text(value) for value in values if not is_null(value))
-        fields = {
-            path: FieldType(kinds.pop() if len(kinds) == 1 else "", False, literals, location)
-        }
+        fields = {path: FieldType(_unite_kinds(kinds), False, literals, location)}
         for name, child in get_mapping(node, "properties").items():
             members = self.flatten_json(child, f"{path}.{name}".lstrip("."), ancestors)
             fields |= members if name in required else _make_optional(members)
@@ -117,7 +128,7 @@ class _Flattener:
                     second.literals or first.literals,
                     first.location,
                 )
-        is_nullable = "null" in types or get_flag(node, "nullable") or non_null != alternatives
+        is_nullable |= "null" in types or get_flag(node, "nullable") or non_null != alternatives
         return _make_optional(fields) if is_nullable or len(literals) < len(values) else fields
 
     def flatten_avro(self, node: Node, path: str, ancestors: tuple[int, ...]) -> Fields:

@@ -88,7 +88,7 @@ def _read_units(events: Iterator[Event], is_nested: bool, has_transaction: bool 
             mode = f"{event.format_step()} on another connection than the transaction's"
             units.append(Unit(Event("unknown", mode=mode)))
         elif event.kind in (*TABLE_KINDS, "publish", "call", "unknown"):
-            units.append(Unit(event._replace(outcome="", isolation="")))
+            units.append(Unit(event._replace(outcome="", isolation="", has_several_rows=False)))
     return _fold_loops(units)
 
 

@@ -139,7 +139,7 @@ def _create_values(
         if column in key_columns or (declared is not None and name not in declared):
             continue
         origin = f", from row.{name}" if operand.kind == "relative" else ""
-        literal = operand.kind == "literal" and _quote(operand.text)
+        literal = operand.kind == "literal" and operand.text != "null" and _quote(operand.text)
         values[name] = literal or Todo(f"the value of {name}{origin}")
     return values
 

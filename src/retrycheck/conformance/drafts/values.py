@@ -61,7 +61,8 @@ def unwrap_single(values: tuple[Any, ...]) -> object:
 
 
 def create_type(source: FieldType) -> object:
-    value: object = source.kind or Todo("string, int or bool; or delete it")
+    is_known = source.kind in ("string", "int", "bool")
+    value: object = source.kind if is_known else Todo("string, int or bool; or delete it")
     if source.kind == "list_of":
         return Inline(list_of=Todo("the type of the elements; or delete it"))
     if source.literals and source.kind != "bool":

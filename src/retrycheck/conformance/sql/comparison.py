@@ -11,18 +11,35 @@ from retrycheck.conformance.bindings import (
     matches_any,
 )
 from retrycheck.conformance.declarations import Index, Service, Table
+from retrycheck.conformance.documents import get_text, list_texts
 from retrycheck.conformance.field_types import compare_types
 from retrycheck.conformance.findings import Comparison, Finding, format_count, format_names
-from retrycheck.conformance.sql.catalog import Catalog, Constraint, SqlTable
+from retrycheck.conformance.procedures import iter_step_nodes
+from retrycheck.conformance.sql.catalog import (
+    INTEGER_TYPES,
+    TEXT_TYPES,
+    Catalog,
+    Column,
+    Constraint,
+    SqlTable,
+)
 from retrycheck.conformance.sql.table_defects import (
+    iter_cascade_findings,
     iter_indirect_writers,
     iter_outbox_findings,
     iter_table_defects,
 )
+from retrycheck.model.syntax.nodes import Node
 from retrycheck.schema.locations import Location
 
 _EXACT_NUMBER_TYPES = ("numeric", "decimal", "dec", "money", "bit")
 _APPROXIMATE_TYPES = ("real", "float", "float4", "float8", "double")
+_KEY_TYPES = (*INTEGER_TYPES, *TEXT_TYPES, "uuid", "bytea", "binary", "varbinary")
+# These round, so they fit a part of a key, such as a period, but no identifier.
+_KEY_PART_TYPES = (
+    *("bool", "boolean", "numeric", "decimal", "date", "datetime", "timestamp", "timestamptz"),
+    "year",
+)
 MIGRATION_TABLES = (
     *("alembic_version", "flyway_schema_history", "schema_migrations", "goose_db_version"),
     *("django_migrations", "databasechangelog*", "_prisma_migrations", "ar_internal_metadata"),
@@ -31,6 +48,7 @@ MIGRATION_TABLES = (
 
 def compare_catalog(services: list[Service], catalog: Catalog, bindings: Bindings) -> Comparison:
     findings, bound_names = list(catalog.findings), set[str]()
+    subjects, permanent_tables = dict[SqlTable, str](), set[SqlTable]()
     for service in services:
         service_binding = bindings.get_service(service.name)
         names = []
@@ -38,14 +56,19 @@ def compare_catalog(services: list[Service], catalog: Catalog, bindings: Binding
             outbox_binding = service_binding.outboxes.get(outbox, OutboxBinding(outbox))
             names.append(outbox_binding.table.lower())
             findings += iter_outbox_findings(service, outbox, outbox_binding, catalog)
+            subject = f"outbox {service.name}.{outbox}"
+            subjects |= dict.fromkeys(catalog.find_tables(names[-1]), subject)
         for table in service.tables.values():
             binding = service_binding.get_table(table.name)
             names.append(binding.name)
             subject = f"table {service.name}.{table.name}"
             if len(candidates := catalog.find_tables(binding.name)) == 1:
-                findings += _TableComparison(subject, table, binding, candidates[0]).iter_findings(
+                findings += _TableComparison(service, table, binding, candidates[0]).iter_findings(
                     catalog
                 )
+                subjects[candidates[0]] = subject
+                if not (table.has_retention or _list_steps(service, "delete", table)):
+                    permanent_tables.add(candidates[0])
                 continue
             message = f"The schema has {len(candidates) or 'no'} tables named {binding.name}."
             hint = "Set its `name` in the bindings, or select the schema's service with --service."
@@ -53,6 +76,7 @@ def compare_catalog(services: list[Service], catalog: Catalog, bindings: Binding
                 Finding("mismatch", "missing-table", subject, message, table.location, hint=hint)
             )
         bound_names |= {name.rpartition(".")[2] for name in names}
+    findings += iter_cascade_findings(catalog, subjects, permanent_tables)
     findings += iter_indirect_writers(catalog, bound_names)
     if other_names := [
         name
@@ -70,13 +94,18 @@ def compare_catalog(services: list[Service], catalog: Catalog, bindings: Binding
     return Comparison(findings, [summary])
 
 
+def _list_steps(service: Service, kind: str, table: Table) -> list[Node]:
+    steps = (s for item in service.operations.values() for s in iter_step_nodes(item.steps))
+    return [step for step in steps if get_text(step, kind) == table.name]
+
+
 def is_ignored_table(name: str, bindings: Bindings) -> bool:
     return matches_any(name, MIGRATION_TABLES) or matches_any(name, bindings.ignore.tables)
 
 
 def find_surrogate_keys(table: SqlTable) -> set[str]:
     """Return the unique columns to which the database gives a new value in each row."""
-    indexes = (index for index in table.list_unique_indexes() if len(index.columns) == 1)
+    indexes = (i for i in table.list_unique_indexes() if len(i.columns) == 1 and not i.restriction)
     return {index.columns[0] for index in indexes if table.columns[index.columns[0]].is_generated}
 
 
@@ -86,8 +115,11 @@ def _list_exact_indexes(table: SqlTable, columns: set[str]) -> list[Constraint]:
 
 
 class _TableComparison:
-    def __init__(self, subject: str, table: Table, binding: TableBinding, actual: SqlTable) -> None:
-        self._subject = subject
+    def __init__(
+        self, service: Service, table: Table, binding: TableBinding, actual: SqlTable
+    ) -> None:
+        self._subject = f"table {service.name}.{table.name}"
+        self._inserts = _list_steps(service, "insert", table)
         self._table = table
         self._binding = binding
         self._actual = actual
@@ -116,11 +148,9 @@ class _TableComparison:
                 yield self._create_finding(
                     "missing-column", name, message, location, self._actual.location, hint
                 )
-            elif name in table.key.columns and column.type_name in _APPROXIMATE_TYPES:
-                message = f"The type {column.type_name} rounds different keys to one value."
-                hint = "Use an exact type."
-                yield self._create_finding("type", name, message, location, column.location, hint)
-            elif name in table.key.columns and column.is_nullable:
+                continue
+            yield from self._check_stored_value(name, column, location, catalog)
+            if name in table.key.columns and column.is_nullable:
                 if self._get_columns(table.key) not in null_safe_keys:
                     message = "The key column can be null, and rows with null never conflict."
                     hint = "Add NOT NULL to the column."
@@ -132,6 +162,35 @@ class _TableComparison:
                 if declared.kind in ("int", "bool") and column.type_name not in _EXACT_NUMBER_TYPES:
                     actual = actual._replace(kind=actual.kind or column.type_name)
                 yield from compare_types(f"{self._subject}: {name}", declared, actual)
+
+    def _check_stored_value(
+        self, name: str, column: Column, location: Location, catalog: Catalog
+    ) -> Iterator[Finding]:
+        """Yield the reasons for which the column may not hold the value that a step gives it."""
+        keys = [i.columns for i in (self._table.key, *self._unique_indexes) if name in i.columns]
+        is_known = column.type_name in _KEY_TYPES or catalog.get_type(column).literals
+        is_part = column.type_name in _KEY_PART_TYPES and (name,) not in keys
+        subject, source = f"{self._subject}: {name}", column.location
+        if column.is_computed and (not column.is_identity or self._is_inserted_from_input(name)):
+            message = "The database computes this column, so it does not hold what a step writes."
+            hint = "Model the columns that the code writes."
+            yield Finding("mismatch", "generated-column", subject, message, location, source, hint)
+        elif keys and column.type_name in _APPROXIMATE_TYPES:
+            message = f"The type {column.type_name} rounds different keys to one value."
+            yield Finding(
+                "mismatch", "type", subject, message, location, source, "Use an exact type."
+            )
+        elif keys and not (is_known or is_part):
+            message = f"The type {column.type_name} may take two different keys to be equal."
+            hint = "If it does not, `accept` this in the bindings."
+            yield Finding("unverified", "type", subject, message, location, source, hint)
+
+    def _is_inserted_from_input(self, name: str) -> bool:
+        for step in self._inserts:
+            keys = dict(zip(self._table.key.columns, list_texts(step, "key"), strict=False))
+            if "input." in keys.get(name, get_text(step, "values", name)):
+                return True
+        return False
 
     def _check_declared_index(self, index: Index, catalog: Catalog) -> Iterator[Finding]:
         columns, actual_indexes = self._get_columns(index), self._actual.list_unique_indexes()
@@ -184,7 +243,7 @@ class _TableComparison:
             # The model's other indexes admit any number of rows with null.
             required = {name for name in columns if not table.columns[name].is_nullable}
             keys = [k for k in keys if k <= required or k == self._get_columns(self._table.key)]
-        if is_new_in_each_row or (not index.is_coarse and any(key <= columns for key in keys)):
+        if not index.is_coarse and (is_new_in_each_row or any(key <= columns for key in keys)):
             return
         restriction = f", which {index.restriction}," if index.restriction else ""
         message = (

@@ -19,15 +19,18 @@ class Cursor:
 
     def __init__(self, tokens: list[Token]) -> None:
         self.tokens = tokens
-        self._position = 0
+        self.position = 0
 
     def __bool__(self) -> bool:
-        return self._position < len(self.tokens)
+        return self.position < len(self.tokens)
 
     def get_token(self) -> Token:
         if not self:
             raise StatementError("it ends too early")
-        return self.tokens[self._position]
+        return self.tokens[self.position]
+
+    def get_previous_token(self) -> Token:
+        return self.tokens[self.position - 1]
 
     def get_location(self) -> Location:
         return self.get_token().get_location()
@@ -36,14 +39,14 @@ class Cursor:
         """Return the first of `phrases` that is next, or an empty string."""
         for phrase in phrases:
             words = phrase.split()
-            tokens = self.tokens[self._position : self._position + len(words)]
+            tokens = self.tokens[self.position : self.position + len(words)]
             if [token.keyword for token in tokens] == words:
                 return phrase
         return ""
 
     def take_phrase(self, *phrases: str) -> str:
         phrase = self.find_phrase(*phrases)
-        self._position += len(phrase.split())
+        self.position += len(phrase.split())
         return phrase
 
     def expect_phrase(self, *phrases: str) -> str:
@@ -51,29 +54,34 @@ class Cursor:
             raise self.create_error()
         return phrase
 
+    def expect_end(self) -> None:
+        if self:
+            raise self.create_error()
+
+    def skip_until(self, *phrases: str) -> None:
+        while self and not self.find_phrase(*phrases):
+            self.skip_item()
+
     def seek_phrase(self, *phrases: str) -> str:
         """Move past the next of `phrases` that is outside parentheses, or else to the end."""
-        while self:
-            if phrase := self.take_phrase(*phrases):
-                return phrase
-            self.skip_item()
-        return ""
+        self.skip_until(*phrases)
+        return self.take_phrase(*phrases)
 
     def skip_item(self) -> None:
         """Move past one token, or one group in parentheses."""
         depth = 0
         while True:
             depth += _DEPTH_CHANGES.get(self.get_token().keyword, 0)
-            self._position += 1
+            self.position += 1
             if depth <= 0:
                 return
 
     def take_name(self) -> str:
         """Names are compared in lower case."""
         token = self.get_token()
-        if token.kind not in ("word", "name"):
+        if not token.is_name:
             raise self.create_error()
-        self._position += 1
+        self.position += 1
         return token.text.lower()
 
     def take_qualified_name(self) -> list[str]:
@@ -82,20 +90,35 @@ class Cursor:
             parts.append(self.take_name())
         return parts
 
+    def take_value(self) -> str:
+        """Move past the value of an option and its optional `=`, and return it in lower case."""
+        self.take_phrase("=")
+        text = self.get_token().text.lower()
+        self.skip_item()
+        return text
+
+    def take_rest(self) -> list[Token]:
+        start, self.position = self.position, len(self.tokens)
+        return self.tokens[start:]
+
+    def format_rest(self) -> str:
+        text = " ".join(token.text for token in self.tokens[self.position :])
+        return text.replace(" . ", ".").replace("@ ", "@").replace(": =", ":=")
+
     def take_group(self) -> Cursor:
         """Return the content of the parentheses that are next."""
         if not self.find_phrase("("):
             raise self.create_error()
-        start = self._position
+        start = self.position
         self.skip_item()
-        return Cursor(self.tokens[start + 1 : self._position - 1])
+        return Cursor(self.tokens[start + 1 : self.position - 1])
 
     def iter_items(self) -> Iterator[Cursor]:
         """Yield the remaining tokens, split at the commas outside parentheses."""
         while self:
-            start = self._position
+            start = self.position
             has_comma = bool(self.seek_phrase(","))
-            yield Cursor(self.tokens[start : self._position - has_comma])
+            yield Cursor(self.tokens[start : self.position - has_comma])
 
     def list_strings(self) -> tuple[str, ...]:
         return tuple(token.text for token in self.tokens if token.kind == "string")

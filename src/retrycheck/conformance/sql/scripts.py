@@ -1,16 +1,13 @@
-"""Split SQL scripts into statements of tokens, and order the files of a migration directory."""
+"""Split SQL scripts into statements of tokens."""
 
-import json
 import re
-from collections.abc import Iterator, Sequence
-from pathlib import Path
+from collections.abc import Iterator
 from typing import NamedTuple
 
-from retrycheck.conformance.documents import format_path, read_bytes
 from retrycheck.conformance.findings import InputError
 from retrycheck.schema.locations import Location
 
-_MYSQL_HEADER = re.compile(r"^-- (?:MySQL|MariaDB) dump", re.MULTILINE)
+_MYSQL_HEADER = re.compile(r"^(?:-- (?:MySQL|MariaDB) dump|/\*!\d{5} )", re.MULTILINE)
 _COMMENT_OR_DATA = re.compile(
     r"--[^\n]*|/\*.*?\*/|'[^']*+'|(\$\w*\$).*?\1|\bFROM\s+stdin;.*?^\\\.",
     re.IGNORECASE | re.MULTILINE | re.DOTALL,
@@ -21,18 +18,6 @@ _MYSQL_MARKER = re.compile(
     r"(?:(?<![,(\s])\s+AUTO_INCREMENT\b|\bENGINE\s*=\s*\w++(?![^;(]*\)))",
     re.IGNORECASE | re.MULTILINE,
 )
-# goose, sql-migrate, dbmate, MyBatis, Play, node-pg-migrate and tern keep the inverse in the file.
-_DOWN_SECTION = re.compile(
-    r"^(?:# -)?--(?:\s*(?:(?:\+goose |\+migrate |migrate:)down|//\s*@undo|!downs)\b"
-    r"|\s*down migration[ \t]*$|-- create above / drop below ----)"
-    r".*?(?=^--\s*(?:(?:\+goose |\+migrate |migrate:)up|up migration)\b|\Z)",
-    re.IGNORECASE | re.MULTILINE | re.DOTALL,
-)
-# An underscore belongs to the description, as in `2_scale_down.sql`.
-_DOWN_FILE = re.compile(r"U\d[\d._]*__.*|\d+\.undo\..*|(?:.*\.)?(?:down|rollback|undo)\.\w+")
-_DOWN_SUFFIX = re.compile(r"(.*)_(?:down|rollback|undo)\.sql")
-_DESCRIPTIVE_SUFFIXES = (".conf", ".json", ".md", ".pyc", ".sum", ".toml", ".txt")
-_FLYWAY_FILE = re.compile(r"([VB])(\d+(?:[._]\d+)*)__")
 _COMMON_TOKENS = r"""
     | (?P<word> (?:\w|\$\{[\w:.]+\})(?:[\w$](?!\{)|\w|\$\{[\w:.]+\})* )
     | (?P<unterminated> ['"`] | /\* )
@@ -50,20 +35,24 @@ _POSTGRESQL_TOKEN = re.compile(
     + _COMMON_TOKENS,
     re.VERBOSE | re.DOTALL,
 )
-# MySQL executes the content of `/*!50003 ... */`.
+# MySQL executes the content of `/*!50003 ... */`. A later version, or MariaDB's `/*M!`, is a
+# condition that only the server decides.
 _MYSQL_TOKEN = re.compile(
     r"""
-      (?P<space> \s+ | --[^\n]* | \#[^\n]* | /\*!\d* | \*/ | /\*.*?\*/ )
+      (?P<command> /\*(?:M!\d*+|!(?:9\d{4}|\d{6}))(?!\d*\\-|\s*SET\s[^;]*\*/) .*? \*/ )
+    | (?P<space> \s+ | --[^\n]* | \#[^\n]* | /\*!(?!\d*\\-)\d* | \*/ | /\*.*?\*/ )
     | (?P<string> '(?:[^'\\]++|\\.|'')*+' )
     | (?P<name> `(?:[^`]++|``)*+` | "(?:[^"\\]++|\\.|"")*+" )
     """
     + _COMMON_TOKENS,
     re.VERBOSE | re.DOTALL,
 )
+# These match no call of a function.
 _PLAIN_ROWS = {
-    True: re.compile(r"""(?:[\w\s(),.]++|`[^`]*+`|'(?:[^'\\]++|\\.)*+'|-(?!-))*+""", re.DOTALL),
-    False: re.compile(r"""(?:\w++(?!['$])|[\s(),.]++|"[^"]*+"|'[^']*+'|-(?!-))*+"""),
+    True: re.compile(r"(?:\w++(?!\s*\()|[\s(),.]++|'(?:[^'\\]++|\\.)*+'|-(?!-))*+", re.DOTALL),
+    False: re.compile(r"(?:\w++(?!['$]|\s*\()|[\s(),.]++|'[^']*+'|-(?!-))*+"),
 }
+_ROUTINE_NOUNS = {"FUNCTION", "PROCEDURE", "TRIGGER", "EVENT"}
 _COMMENT_DELIMITER = re.compile(r"/\*|\*/")
 _DELIMITER_COMMAND = re.compile(r"DELIMITER[ \t]+(\S+)", re.IGNORECASE)
 _END_OF_DATA = re.compile(r"^\\\.\r?$", re.MULTILINE)
@@ -79,6 +68,15 @@ class Token(NamedTuple):
     line: int
     column: int
 
+    @property
+    def is_name(self) -> bool:
+        return self.kind in ("word", "name")
+
+    @property
+    def spelling(self) -> str:
+        """The name as PostgreSQL stores it."""
+        return self.text if self.kind == "name" else self.text.lower()
+
     def get_location(self) -> Location:
         return Location(self.file, self.line, self.column)
 
@@ -86,60 +84,6 @@ class Token(NamedTuple):
 class Script(NamedTuple):
     name: str
     text: str
-
-
-class ScriptFiles(NamedTuple):
-    """`programs` are the migrations in another language than SQL."""
-
-    scripts: list[Path]
-    undo_files: list[Path]
-    programs: list[Path]
-
-
-def list_script_files(paths: Sequence[Path]) -> ScriptFiles:
-    """Return the files in the order of `paths`, and those of a directory in their own order."""
-    result = ScriptFiles([], [], [])
-    for path in paths:
-        if not path.is_dir():
-            result.scripts.append(path)
-            continue
-        files = {
-            file
-            for file in path.rglob("*")
-            if file.is_file() and not any(p.startswith(".") for p in file.relative_to(path).parts)
-        }
-        undo_files = {file for file in files if _is_undo_file(file, files)}
-        result.undo_files.extend(sorted(undo_files))
-        scripts = [file for file in files - undo_files if file.suffix.lower() == ".sql"]
-        result.scripts.extend(_sort_scripts(path, scripts))
-        result.programs.extend(
-            file
-            for file in sorted(files.difference(undo_files, scripts))
-            if file.suffix not in _DESCRIPTIVE_SUFFIXES and file.stem not in ("README", "__init__")
-        )
-    return result
-
-
-def _is_undo_file(path: Path, files: set[Path]) -> bool:
-    """`NAME_down.sql` is one only beside its forward migration."""
-    if _FLYWAY_FILE.match(path.name):
-        return False
-    if match := _DOWN_SUFFIX.fullmatch(path.name):
-        return any(path.with_name(match[1] + end) in files for end in (".sql", "_up.sql"))
-    return _DOWN_FILE.fullmatch(path.name) is not None
-
-
-def read_scripts(files: Sequence[Path]) -> list[Script]:
-    scripts = []
-    for file in files:
-        content = read_bytes(file)
-        text = content.decode(json.detect_encoding(content), "replace")
-        text = text.replace("\r\n", "\n").replace("\r", "\n")
-        # Flyway executes the whole file.
-        if not _FLYWAY_FILE.match(file.name):
-            text = _DOWN_SECTION.sub(lambda match: "\n" * match[0].count("\n"), text)
-        scripts.append(Script(format_path(file), text))
-    return scripts
 
 
 def is_mysql_script(script: Script) -> bool:
@@ -160,12 +104,18 @@ def iter_statements(script: Script, is_mysql: bool) -> Iterator[list[Token]]:
             delimiter, position = command[1], command.end()
             continue
         # The rows of a dump can be most of it, and only their end matters.
-        if len(tokens) == 1 and tokens[0].keyword == "INSERT" and delimiter == ";":
+        if tokens and (tokens[0].keyword, tokens[-1].keyword, delimiter) == (
+            "INSERT",
+            "VALUES",
+            ";",
+        ):
             rows = _PLAIN_ROWS[is_mysql].match(text, position)
             position = rows.end() if rows else position
         if position == len(text):
             break
-        if text.startswith(delimiter, position):
+        if text.startswith(delimiter, position) and not (
+            delimiter == ";" and _has_open_block(tokens, is_mysql)
+        ):
             position += len(delimiter)
             keywords = [token.keyword for token in tokens]
             if keywords[:1] == ["COPY"] and "STDIN" in keywords:
@@ -198,7 +148,46 @@ def iter_statements(script: Script, is_mysql: bool) -> Iterator[list[Token]]:
             yield [token]
         else:
             tokens.append(token)
+    if _has_open_block(tokens, is_mysql):
+        raise InputError("the BEGIN of this routine has no END", tokens[0].get_location())
     yield from filter(None, [tokens])
+
+
+def iter_body_tokens(body: Token) -> Iterator[Token]:
+    """Yield the tokens of a routine of PostgreSQL, each at the location of `body`."""
+    text, position = body.text, 0
+    if body.kind == "body":
+        tag_length = text.index("$", 1) + 1
+        text = text[tag_length:-tag_length]
+    while match := _POSTGRESQL_TOKEN.match(text, position):
+        kind, position = match.lastgroup or "", match.end()
+        if kind == "comment":
+            position = _skip_nested_comment(text, position) or position
+        elif kind != "space":
+            keyword = match[0].upper() if kind in ("word", "symbol") else ""
+            yield body._replace(kind=kind, text=match[0].strip('"'), keyword=keyword)
+
+
+def _has_open_block(tokens: list[Token], is_mysql: bool) -> bool:
+    """Return whether `tokens` end inside the `BEGIN ... END` of a routine."""
+    if not tokens or tokens[0].keyword != "CREATE":
+        return False
+    keywords, depth = [token.keyword for token in tokens], 0
+    header = keywords[: keywords.index("(")] if "(" in keywords else keywords
+    if (_ROUTINE_NOUNS.isdisjoint(header) and "DEFINER" not in header) or "TABLE" in header[:3]:
+        return False
+    for previous, keyword, successor in zip(
+        keywords, keywords[1:], [*keywords[2:], ""], strict=False
+    ):
+        if previous in (".", "END"):
+            continue
+        if keyword == "BEGIN" and (is_mysql or successor == "ATOMIC"):
+            depth += 1
+        elif depth and successor not in ("LOOP", "WHILE", "REPEAT", "IF"):
+            depth += (keyword == "CASE") - (keyword == "END")
+        elif depth and keyword == "CASE":
+            depth += 1
+    return depth > 0
 
 
 def _skip_nested_comment(text: str, position: int) -> int:
@@ -209,25 +198,3 @@ def _skip_nested_comment(text: str, position: int) -> int:
         if not depth:
             return match.end()
     return 0
-
-
-def _sort_scripts(directory: Path, files: list[Path]) -> list[Path]:
-    if not files:
-        raise InputError(f"{format_path(directory)} contains no .sql file")
-    versions = {
-        path: tuple(map(int, re.split(r"[._]", match[2])))
-        for path in files
-        if (match := _FLYWAY_FILE.match(path.name))
-    }
-    # Flyway starts a new database from its last baseline.
-    if baselines := [path for path in versions if path.name.startswith("B")]:
-        baseline = max(baselines, key=versions.__getitem__)
-        replaced = {path for path in versions if versions[path] <= versions[baseline]} - {baseline}
-        files = [path for path in files if path not in replaced]
-
-    def get_sort_key(path: Path) -> tuple[object, ...]:
-        parts = re.split(r"([0-9]+)", path.relative_to(directory).as_posix())
-        natural_key = [int(part) if index % 2 else part for index, part in enumerate(parts)]
-        return (path not in versions, versions.get(path, ()), natural_key)
-
-    return sorted(files, key=get_sort_key)

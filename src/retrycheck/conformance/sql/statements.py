@@ -1,6 +1,6 @@
 """Replay the statements of schemas and migrations on a catalog.
 
-A statement is applied, or is known to change no table, or else is reported.
+A statement is applied, or is on a list of those that change no table, or else is reported.
 """
 
 import copy
@@ -8,62 +8,54 @@ import re
 from collections.abc import Sequence
 from pathlib import Path
 
-from retrycheck.conformance.documents import format_path
+from retrycheck.conformance.allowlists import is_neutral_function, list_unknown_settings
 from retrycheck.conformance.findings import Finding
-from retrycheck.conformance.sql.catalog import Catalog, Constraint, SqlTable
+from retrycheck.conformance.sql.catalog import INDEX_KINDS, Catalog, Constraint, SqlTable
 from retrycheck.conformance.sql.cursor import Cursor, StatementError
-from retrycheck.conformance.sql.definitions import UNLOGGED_DEFECT, TableEditor, read_column_type
-from retrycheck.conformance.sql.scripts import (
-    Token,
-    is_mysql_script,
-    iter_statements,
-    list_script_files,
-    read_scripts,
-)
-from retrycheck.schema.locations import Location
+from retrycheck.conformance.sql.definitions import TableEditor
+from retrycheck.conformance.sql.migrations import DUMP_HINT, read_scripts
+from retrycheck.conformance.sql.objects import OBJECT_NOUNS, apply_object_statement
+from retrycheck.conformance.sql.options import UNLOGGED_DEFECT
+from retrycheck.conformance.sql.routines import Code, read_code
+from retrycheck.conformance.sql.scripts import Token, is_mysql_script, iter_statements
 
-_DATA_STATEMENTS = ("INSERT", "UPDATE", "DELETE", "REPLACE", "MERGE", "WITH")
+_DATA_STATEMENTS = ("INSERT", "UPDATE", "DELETE", "REPLACE", "MERGE", "WITH", "SELECT", "COPY")
 _NEUTRAL_STATEMENTS = (
-    *(*_DATA_STATEMENTS, "COPY", "TRUNCATE", "SET", "RESET"),
-    *("BEGIN", "START", "COMMIT", "END", "SAVEPOINT", "RELEASE", "LOCK", "UNLOCK", "GRANT", "SHOW"),
-    *("REVOKE", "COMMENT", "ANALYZE", "VACUUM", "REINDEX", "CLUSTER", "REFRESH", "FLUSH"),
-    *("OPTIMIZE", "SECURITY LABEL", "NOTIFY"),
+    *("TRUNCATE", "RESET", "SAVEPOINT", "RELEASE", "LOCK", "UNLOCK", "GRANT", "SHOW", "REVOKE"),
+    *("COMMENT", "ANALYZE", "VACUUM", "REINDEX", "CLUSTER", "REFRESH", "FLUSH", "OPTIMIZE"),
+    *("SECURITY LABEL", "NOTIFY"),
 )
-_NEUTRAL_OBJECTS = (
-    *("SEQUENCE", "VIEW", "EXTENSION", "FUNCTION", "PROCEDURE", "SCHEMA", "DATABASE", "ROLE"),
-    *("USER", "POLICY", "PUBLICATION", "SUBSCRIPTION", "STATISTICS", "AGGREGATE", "OPERATOR"),
-    *("CAST", "COLLATION", "TEXT SEARCH", "DEFAULT PRIVILEGES", "SERVER", "LANGUAGE", "EVENT"),
-    *("FOREIGN DATA", "TABLESPACE"),
+_NEUTRAL_COMMAND = re.compile(
+    r"\\(?:(?:restrict|unrestrict|echo|encoding|timing|set (?:ON_ERROR_STOP|ECHO|QUIET|VERBOSITY))"
+    r"\b[^\\]*)"
 )
-_OBJECTS = ("TABLE", "INDEX", "TYPE", "DOMAIN", "TRIGGER", "RULE", *_NEUTRAL_OBJECTS)
-_NEUTRAL_FUNCTIONS = {
-    *("SET_CONFIG", "SETVAL", "NEXTVAL", "PG_GET_SERIAL_SEQUENCE", "MAX"),
-    *("COALESCE", "COUNT", "SELECT", "FROM", "IN"),
+_CONNECT_COMMAND = re.compile(r"\\c(?:onnect)?\b[^\\]*")
+# These affect only the session that loads the schema.
+_SESSION_SETTINGS = {
+    *("check_function_bodies", "xmloption", "row_security", "default_tablespace", "constraints"),
+    *("default_with_oids", "default_toast_compression", "foreign_key_checks", "unique_checks"),
+    *("sql_log_bin", "session_replication_role", "transaction", "authorization", "note_verbosity"),
+    *("@@global.gtid_purged", "synchronous_commit", "autocommit", "sql_require_primary_key"),
 }
-_NEUTRAL_COMMAND = re.compile(r"\\(?:restrict|unrestrict|connect|c|set|echo|encoding|timing)\b")
-_SCHEMA_CHANGE = re.compile(
-    r"\b(?:(?:CREATE|ALTER|DROP)\s+(?:\w+\s+){0,2}(?:TABLE|INDEX|TRIGGER|RULE|TYPE)"
-    r"|EXECUTE|PERFORM|CALL)\b",
-    re.IGNORECASE,
+_MODIFIERS = (
+    *("OR REPLACE", "UNIQUE", "UNLOGGED", "TEMPORARY", "TEMP", "GLOBAL", "LOCAL", "MATERIALIZED"),
+    *("RECURSIVE", "CONSTRAINT", "FULLTEXT", "SPATIAL", "FOREIGN", "TRUSTED", "PROCEDURAL"),
+    *("SQL SECURITY DEFINER", "SQL SECURITY INVOKER", "ALGORITHM", "DEFINER"),
 )
+_NOUNS = ("TABLE", "INDEX", "TRIGGER", "RULE", *OBJECT_NOUNS)
 _INDEX_COPY_OPTIONS = ("INCLUDING ALL", "INCLUDING INDEXES", "EXCLUDING ALL", "EXCLUDING INDEXES")
+_NEUTRAL_INDEX_ACTIONS = ("SET", "RESET", "ATTACH PARTITION", "ALTER", "OWNER TO")
 _MAX_SUBJECT_TOKENS = 8
-_WORD = re.compile(r"\w+")
-_DUMP_HINT = "Compare with a dump of the migrated database, or `accept` this in the bindings."
 
 
 def read_catalog(paths: Sequence[Path], dialect: str | None) -> Catalog:
     """A `dialect` of `None` is MySQL if any script has syntax that only MySQL has."""
-    files = list_script_files(paths)
-    scripts = read_scripts(files.scripts)
+    scripts, findings = read_scripts(paths)
     catalog = Catalog(dialect == "mysql" if dialect else any(map(is_mysql_script, scripts)))
-    catalog.findings += map(_create_program_finding, files.programs)
-    if files.undo_files:
-        names = ", ".join(map(format_path, files.undo_files))
-        message = f"These undo migrations were skipped: {names}."
-        catalog.findings.append(Finding("note", "skipped-files", "schema", message))
+    catalog.findings += findings
+    earlier_schema = ""
     for script in scripts:
-        replay = _Replay(catalog)
+        replay = _Replay(catalog, earlier_schema)
         for tokens in iter_statements(script, catalog.is_mysql):
             catalog.statement_count += 1
             try:
@@ -71,35 +63,24 @@ def read_catalog(paths: Sequence[Path], dialect: str | None) -> Catalog:
             except _NoEffectError:
                 continue
             except StatementError as error:
-                catalog.findings.append(_create_finding(tokens, error))
+                catalog.findings.append(_create_finding(tokens, str(error)))
+        if replay.open_transaction:
+            reason = "no COMMIT in its file ends it, so it may be rolled back"
+            catalog.findings.append(_create_finding(replay.open_transaction, reason))
+        earlier_schema = replay.session_schema or earlier_schema
     return catalog
 
 
-def _create_finding(tokens: list[Token], error: StatementError) -> Finding:
+def _create_finding(tokens: list[Token], reason: str) -> Finding:
     words = (token.text.partition("\n")[0][:40] for token in tokens[:_MAX_SUBJECT_TOKENS])
     return Finding(
         "unverified",
         "statement-not-understood",
         f"{Path(tokens[0].file).name}: {' '.join(words).replace(' . ', '.')}",
-        f"The statement may change the schema, and was not applied: {error}.",
+        f"The statement may change the schema, and was not applied: {reason}.",
         source_location=tokens[0].get_location(),
-        hint=_DUMP_HINT,
+        hint=DUMP_HINT,
     )
-
-
-def _create_program_finding(path: Path) -> Finding:
-    return Finding(
-        "unverified",
-        "statement-not-understood",
-        path.name,
-        "The migration may change the schema, and was not applied: it is not SQL.",
-        source_location=Location(format_path(path), 1, 1),
-        hint=_DUMP_HINT,
-    )
-
-
-def _collect_words(cursor: Cursor) -> frozenset[str]:
-    return frozenset(word for token in cursor.tokens for word in _WORD.findall(token.text.lower()))
 
 
 class _NoEffectError(Exception):
@@ -107,72 +88,108 @@ class _NoEffectError(Exception):
 
 
 class _Replay:
-    """Applies the statements of one script."""
+    """Applies the statements of one script.
 
-    def __init__(self, catalog: Catalog) -> None:
+    `earlier_schema` is one that an earlier script selected. Some tools keep it, and others do not.
+    """
+
+    def __init__(self, catalog: Catalog, earlier_schema: str) -> None:
+        self.open_transaction: list[Token] = []
+        self.session_schema = ""
         self._catalog = catalog
-        self._schema = self._session_schema = ""
+        self._earlier_schema = earlier_schema
+        self._schema = ""
 
     def apply_statement(self, cursor: Cursor) -> None:
         first = cursor.get_token()
         if first.kind == "command":
-            if not _NEUTRAL_COMMAND.match(first.text):
-                raise StatementError("commands of psql are not executed")
+            is_first_database = not self._catalog.tables and _CONNECT_COMMAND.fullmatch(first.text)
+            if not (is_first_database or _NEUTRAL_COMMAND.fullmatch(first.text)):
+                raise StatementError(
+                    "commands of a client and conditional comments are not executed"
+                )
         elif cursor.take_phrase("USE"):
-            self._schema = self._session_schema = cursor.take_name()
+            self._select_schema(cursor.take_name(), is_local=False)
         elif cursor.take_phrase("SET"):
             self._set_variable(cursor)
         elif cursor.take_phrase("RESET SEARCH_PATH", "RESET ALL"):
-            self._schema = self._session_schema = ""
+            self._select_schema("", is_local=False)
+        elif cursor.take_phrase("BEGIN", "START TRANSACTION"):
+            # MySQL commits each change of the schema at once.
+            self.open_transaction = [] if self._catalog.is_mysql else cursor.tokens
+            if cursor:
+                cursor.expect_phrase("WORK", "TRANSACTION", "ISOLATION LEVEL", "READ WRITE")
         elif cursor.take_phrase("COMMIT", "END"):
-            self._schema = self._session_schema
+            self._schema, self.open_transaction = self.session_schema, []
+            cursor.take_phrase("WORK", "TRANSACTION")
+            cursor.expect_end()
         elif cursor.take_phrase("RENAME TABLE"):
             for item in cursor.iter_items():
                 table = self._take_table(item)
                 item.expect_phrase("TO")
-                self._move_table(table, item.take_qualified_name())
+                self._move_table(table, item)
         elif verb := cursor.take_phrase("CREATE", "ALTER", "DROP"):
             self._apply_definition(verb, cursor)
         elif cursor.take_phrase("DO"):
-            if self._may_change_schema(cursor.tokens):
-                raise StatementError("procedural code is not executed")
-        elif cursor.take_phrase("SELECT"):
-            if (strings := cursor.list_strings())[:1] == ("search_path",) and any(strings[1:]):
-                self._schema = self._session_schema = strings[1].lower().partition(",")[0]
-            for token, successor in zip(cursor.tokens, cursor.tokens[1:], strict=False):
-                is_call = token.kind in ("word", "name") and successor.keyword == "("
-                if token.keyword == "INTO" or (is_call and token.keyword not in _NEUTRAL_FUNCTIONS):
-                    raise StatementError(f"the effect of `{token.text}` is unknown")
+            self._check_code(read_code(cursor.take_rest(), has_body=True))
+        elif cursor.find_phrase(*_DATA_STATEMENTS):
+            self._apply_data_statement(cursor)
         else:
-            verb = cursor.expect_phrase(*_NEUTRAL_STATEMENTS)
-            names = _collect_words(cursor) & self._catalog.schema_routines
-            if names and verb in _DATA_STATEMENTS:
-                raise StatementError(f"the routine `{min(names)}` is not executed")
+            cursor.expect_phrase(*_NEUTRAL_STATEMENTS)
 
-    def _may_change_schema(self, tokens: list[Token]) -> bool:
-        return any(_SCHEMA_CHANGE.search(token.text) for token in tokens) or bool(
-            _collect_words(Cursor(tokens)) & self._catalog.schema_routines
-        )
+    def _apply_data_statement(self, cursor: Cursor) -> None:
+        code, strings = read_code(cursor.tokens), cursor.list_strings()
+        if (
+            cursor.find_phrase("SELECT SET_CONFIG", "SELECT PG_CATALOG . SET_CONFIG")
+            and strings[1:]
+        ):
+            code = code._replace(calls=code.calls - {"set_config"})
+            if strings[0] == "search_path":
+                self._select_schema(strings[1], cursor.tokens[-2].keyword == "TRUE")
+            else:
+                self._check_settings(f"{strings[0]} = {strings[1]}")
+        self._check_code(code)
+        if cursor.seek_phrase("INSERT", "REPLACE", "MERGE", "INTO") == "INTO":
+            raise StatementError("the effect of `INTO` is unknown")
+
+    def _check_code(self, code: Code) -> None:
+        code = self._catalog.collect_code(code, by_calls=True)
+        if code.changes_schema or code.is_dynamic:
+            raise StatementError("its code is not executed")
+        for name in sorted(code.calls - self._catalog.routines.keys()):
+            if not is_neutral_function(name):
+                raise StatementError(f"the effect of `{name}` is unknown")
 
     def _set_variable(self, cursor: Cursor) -> None:
         is_local = cursor.take_phrase("LOCAL", "SESSION") == "LOCAL"
         if cursor.take_phrase("SEARCH_PATH TO", "SEARCH_PATH =", "SCHEMA"):
-            name = cursor.get_token().text.lower().partition(",")[0]
-            self._schema = "" if name in ("default", "$user") else name
-            self._session_schema = self._session_schema if is_local else self._schema
-        words = _collect_words(cursor)
-        if words & {"default_storage_engine", "storage_engine"} and "innodb" not in words:
-            raise StatementError("later tables may get an engine without transactions")
+            self._select_schema(cursor.format_rest(), is_local)
+        else:
+            self._check_code(read_code(cursor.tokens))
+            self._check_settings(cursor.format_rest())
+
+    def _check_settings(self, assignments: str) -> None:
+        if names := set(list_unknown_settings(assignments)) - _SESSION_SETTINGS:
+            raise StatementError(f"the effect of `{min(names)}` on later statements is unknown")
+
+    def _select_schema(self, path: str, is_local: bool) -> None:
+        names = (name.strip(' "').lower() for name in path.split(","))
+        self._schema = next((name for name in names if name not in ("default", "$user")), "")
+        self.session_schema = self.session_schema if is_local else self._schema
+        self._earlier_schema *= is_local
 
     def _apply_definition(self, verb: str, cursor: Cursor) -> None:
         modifiers = set()
-        while not (noun := cursor.take_phrase(*_OBJECTS)):
-            modifiers.add(cursor.get_token().keyword)
-            cursor.skip_item()
+        while not (noun := cursor.take_phrase(*_NOUNS)):
+            modifiers.add(modifier := cursor.expect_phrase(*_MODIFIERS))
+            if modifier in ("ALGORITHM", "DEFINER"):
+                cursor.take_value()
+                cursor.skip_until(*_MODIFIERS, *_NOUNS)
         # A dump can begin by dropping all that it then creates.
         is_cleanup = not self._catalog.tables and Cursor(cursor.tokens).seek_phrase("DROP")
         if is_cleanup and verb != "CREATE":
             return
+        _check_optional_names(cursor.tokens)
         cursor.take_phrase("CONCURRENTLY")
         is_optional = bool(cursor.take_phrase("IF EXISTS", "IF NOT EXISTS"))
         match verb, noun:
@@ -180,69 +197,37 @@ class _Replay:
                 if table := self._find_table(cursor.take_qualified_name()[-1:]):
                     raise StatementError(f"it hides the table {table.name} from later statements")
             case "CREATE", "TABLE":
-                self._create_table(cursor, is_optional, "UNLOGGED" in modifiers)
+                self._create_table(cursor, is_optional, modifiers)
             case "ALTER", "TABLE":
                 self._alter_table(cursor, is_optional)
             case "DROP", "TABLE":
                 for item in cursor.iter_items():
                     if table := self._find_table(item.take_qualified_name()):
-                        del self._catalog.tables[table.schema, table.name]
-            case "CREATE", "FUNCTION" | "PROCEDURE":
-                name = cursor.take_qualified_name()[-1]
-                self._catalog.routines[name] = _collect_words(cursor)
-                if self._may_change_schema(cursor.tokens):
-                    self._catalog.schema_routines.add(name)
-            case "ALTER", "ROLE" | "USER" | "DATABASE":
-                if {"synchronous_commit", "off"} <= _collect_words(cursor):
-                    raise StatementError("with `synchronous_commit` off, a crash loses commits")
-            case "ALTER", "SEQUENCE" if cursor.seek_phrase("NO CYCLE", "CYCLE") == "CYCLE":
-                raise StatementError("a sequence that cycles repeats its values")
-            case _, "EVENT" if self._catalog.is_mysql:
-                self._change_event(verb, cursor)
-            case "CREATE", "COLLATION":
-                name, words = cursor.take_qualified_name()[-1], _collect_words(cursor)
-                is_exact = "deterministic" not in words or "true" in words
-                if cursor.take_phrase("FROM"):
-                    is_exact = self._catalog.collations.get(cursor.take_qualified_name()[-1], True)
-                self._catalog.collations[name] = is_exact
-            case "CREATE", "VIEW":
-                self._catalog.view_names.add(cursor.take_qualified_name()[-1])
+                        for each in (table, *self._catalog.list_partitions(table)):
+                            del self._catalog.tables[each.schema, each.name]
             case "CREATE", "INDEX":
                 self._create_index(cursor, is_optional, "UNIQUE" in modifiers)
             case "CREATE", "TRIGGER" | "RULE":
                 self._create_trigger(cursor, "TO" if noun == "RULE" else "ON")
             case _, "INDEX" | "TRIGGER" | "RULE":
-                self._change_named_objects(verb, cursor, is_optional)
-            case _, "TYPE":
-                self._change_type(verb, cursor)
-            case "CREATE", "DOMAIN":
-                name = cursor.take_qualified_name()[-1]
-                cursor.take_phrase("AS")
-                domain = self._catalog.domains[name] = read_column_type(self._catalog, cursor)
-                if (rest := Cursor(cursor.tokens)).seek_phrase("COLLATE"):
-                    domain.collation = rest.take_qualified_name()[-1]
-                domain.is_nullable = not cursor.seek_phrase("NOT NULL")
-            case "ALTER", "DOMAIN" | "SCHEMA":
-                cursor.take_qualified_name()
-                cursor.expect_phrase("OWNER TO", "ADD", "VALIDATE", "DEFAULT", "CHARACTER")
-            case "DROP", "SCHEMA" | "DATABASE":
-                names = {item.take_name() for item in cursor.iter_items()}
-                tables = self._catalog.tables
-                self._catalog.tables = {key: tables[key] for key in tables if key[0] not in names}
-            case "DROP", "DOMAIN" if self._catalog.domains and cursor.seek_phrase("CASCADE"):
-                raise StatementError("the columns that CASCADE drops are unknown")
-            case "DROP", "COLLATION" | "EXTENSION" if cursor.seek_phrase("CASCADE"):
-                raise StatementError("the columns that CASCADE drops are unknown")
+                kinds = INDEX_KINDS if noun == "INDEX" else ("trigger",)
+                self._change_named_objects(verb, kinds, cursor, is_optional)
+            case _:
+                apply_object_statement(self._catalog, verb, noun, cursor)
 
     def _find_table(self, parts: list[str]) -> SqlTable | None:
+        tables, name = self._catalog.tables, parts[-1]
         schema = parts[-2] if len(parts) > 1 else self._schema
-        tables = self._catalog.tables
-        if table := tables.get((schema, parts[-1])) or tables.get(("", parts[-1])):
+        candidates = self._catalog.find_tables(name)
+        if not schema and len(candidates) > 1 and self._earlier_schema not in ("", "public"):
+            raise StatementError(f"an earlier file selects the schema {self._earlier_schema}")
+        if table := tables.get((schema, name)):
             return table
         # The search path of the connection is unknown.
-        candidates = [] if len(parts) > 1 else self._catalog.find_tables(parts[-1])
-        in_public = [table for table in candidates if table.schema == "public"]
-        return next(iter(in_public or (candidates if len(candidates) == 1 else [])), None)
+        if len(parts) > 1:
+            return tables.get(("", name))
+        in_default = [table for table in candidates if table.schema in ("", "public")]
+        return next(iter(in_default or (candidates if len(candidates) == 1 else [])), None)
 
     def _take_table(self, cursor: Cursor) -> SqlTable:
         cursor.take_phrase("ONLY")
@@ -253,20 +238,26 @@ class _Replay:
             raise _NoEffectError
         raise StatementError(f"no earlier statement creates the table {'.'.join(parts)}")
 
-    def _move_table(self, table: SqlTable, parts: list[str]) -> None:
+    def _move_table(self, table: SqlTable, cursor: Cursor, is_schema: bool = False) -> None:
+        parts = [*cursor.take_qualified_name(), *[table.name] * is_schema]
+        schema, name = [table.schema, *parts][-2:]
+        if self._catalog.tables.get((schema, name), table) is not table:
+            raise StatementError(f"apart from case, an earlier statement creates the table {name}")
         del self._catalog.tables[table.schema, table.name]
-        table.schema, table.name = [table.schema, *parts][-2:]
-        self._catalog.tables[table.schema, table.name] = table
+        table.rename(schema, name, self._catalog.is_mysql)
+        table.spelling = table.spelling if is_schema else cursor.get_previous_token().spelling
+        self._catalog.tables[schema, name] = table
 
-    def _create_table(self, cursor: Cursor, is_optional: bool, is_unlogged: bool) -> None:
+    def _create_table(self, cursor: Cursor, is_optional: bool, modifiers: set[str]) -> None:
         location = cursor.get_location()
         schema, name = [self._schema, *cursor.take_qualified_name()][-2:]
-        schemas = ("", "public") if schema in ("", "public") else (schema,)
-        if any((item, name) in self._catalog.tables for item in schemas):
-            if is_optional:
-                return
-            raise StatementError(f"an earlier statement creates the table {name}")
-        table = SqlTable(schema, name, location, durability_defect=UNLOGGED_DEFECT * is_unlogged)
+        spelling = cursor.get_previous_token().spelling
+        for item in ("", "public") if schema in ("", "public") else (schema,):
+            if earlier := self._catalog.tables.get((item, name)):
+                if is_optional and (self._catalog.is_mysql or earlier.spelling == spelling):
+                    return
+                raise StatementError(f"an earlier statement creates the table {name}")
+        table = SqlTable(schema, name, location, spelling)
         editor = TableEditor(self._catalog, table)
         if phrase := cursor.take_phrase("PARTITION OF", "LIKE"):
             self._copy_table(source := self._take_table(cursor), table, has_indexes=True)
@@ -276,8 +267,7 @@ class _Replay:
         else:
             elements = list(cursor.take_group().iter_items())
             # A constraint may precede its columns.
-            constraint_starts = ("CONSTRAINT", "PRIMARY KEY", "UNIQUE")
-            for element in sorted(elements, key=lambda e: bool(e.find_phrase(*constraint_starts))):
+            for element in sorted(elements, key=editor.is_constraint):
                 if element.take_phrase("LIKE"):
                     source = self._take_table(element)
                     has_indexes = self._catalog.is_mysql
@@ -287,17 +277,22 @@ class _Replay:
                     self._copy_table(source, table, has_indexes)
                 else:
                     editor.add_element(element)
+                    element.expect_end()
+        if "UNLOGGED" in modifiers:
+            table.durability_defect = UNLOGGED_DEFECT
+        if "FOREIGN" in modifiers or schema == "pg_temp":
+            table.durability_defect = "is not stored in this database"
         self._catalog.tables[schema, name] = table
-        if not self._catalog.is_mysql:
-            editor.merge_equal_indexes()
-        editor.apply_options(cursor, is_new=True)
+        editor.finish_creation(cursor)
 
     def _copy_table(self, source: SqlTable, table: SqlTable, has_indexes: bool) -> None:
         table.columns |= copy.deepcopy(source.columns)
         if self._catalog.is_mysql:
             table.durability_defect, table.collation = source.durability_defect, source.collation
-        for index in copy.deepcopy(source.list_unique_indexes()) if has_indexes else ():
-            index.name = index.name if self._catalog.is_mysql else ""
+            table.unknown_options += source.unknown_options
+        indexes = [item for item in source.constraints if item.kind in INDEX_KINDS]
+        for index in copy.deepcopy(indexes) if has_indexes else ():
+            index.name, index.is_copied = index.name if self._catalog.is_mysql else "", True
             self._catalog.add_constraint(table, index, index.suffix)
 
     def _alter_table(self, cursor: Cursor, is_optional: bool) -> None:
@@ -305,95 +300,100 @@ class _Replay:
         rest = Cursor(cursor.tokens)
         if rest.seek_phrase("OWNER TO", ",") == "OWNER TO" and not rest.seek_phrase(","):
             return
-        is_parent_only = bool(cursor.find_phrase("ONLY"))
-        try:
-            table = self._take_table(cursor)
-        except StatementError:
+        is_parent_only = bool(cursor.take_phrase("ONLY"))
+        parts = Cursor(cursor.tokens[cursor.position :]).take_qualified_name()
+        if not (table := self._find_table(parts)):
+            # PostgreSQL also renames an index with ALTER TABLE.
+            if any(
+                t.find_constraint(parts[-1], INDEX_KINDS) for t in self._catalog.tables.values()
+            ):
+                self._change_named_objects("ALTER", INDEX_KINDS, cursor, is_optional)
+                return
             if is_optional:
                 return
-            raise
+        elif is_optional and not table.schema and parts[:-1] not in ([], ["public"]):
+            raise StatementError(f"the table {table.name} may be in another schema")
+        table = self._take_table(cursor)
         cursor.take_phrase("*")
-        for action in cursor.iter_items():
-            if action.take_phrase("RENAME TO", "RENAME AS") or (
-                len(action.tokens) == 2 and action.take_phrase("RENAME")
-            ):
-                self._move_table(table, action.take_qualified_name())
+        editor = TableEditor(self._catalog, table, is_parent_only)
+        for action in sorted(cursor.iter_items(), key=editor.get_action_phase):
+            is_short_rename = self._catalog.is_mysql and not any(
+                token.keyword == "TO" for token in action.tokens
+            )
+            if action.take_phrase("RENAME TO", "RENAME AS", *["RENAME"] * is_short_rename):
+                self._move_table(table, action)
             elif action.take_phrase("SET SCHEMA"):
-                self._move_table(table, [action.take_name(), table.name])
+                self._move_table(table, action, is_schema=True)
             elif phrase := action.take_phrase("ATTACH PARTITION", "DETACH PARTITION"):
                 self._take_table(action).parent = table if phrase.startswith("ATTACH") else None
             else:
-                TableEditor(self._catalog, table, is_parent_only).apply_action(action)
+                editor.apply_action(action)
 
     def _create_index(self, cursor: Cursor, is_optional: bool, is_unique: bool) -> None:
         location = cursor.tokens[0].get_location()
         name = "" if cursor.find_phrase("ON") else cursor.take_qualified_name()[-1]
-        cursor.seek_phrase("ON")
+        if cursor.take_phrase("USING"):
+            cursor.skip_item()
+        cursor.expect_phrase("ON")
         is_parent_only = bool(cursor.find_phrase("ONLY"))
         table = self._take_table(cursor)
         if cursor.take_phrase("USING"):
             cursor.skip_item()
         if not (is_optional and self._catalog.has_index_name(table, name)):
             index = Constraint("unique" if is_unique else "other", name, [], location)
-            TableEditor(self._catalog, table, is_parent_only).add_index(index, cursor, "idx")
+            suffix = "key" if self._catalog.is_mysql else "idx"
+            TableEditor(self._catalog, table, is_parent_only).add_index(index, cursor, suffix)
 
     def _create_trigger(self, cursor: Cursor, preposition: str) -> None:
         location, name = cursor.get_location(), cursor.take_qualified_name()[-1]
         cursor.seek_phrase(preposition)
-        table = self._take_table(cursor)
-        TableEditor(self._catalog, table).drop_constraint(name, is_optional=True)
-        trigger = Constraint("trigger", name, [], location, words=_collect_words(cursor))
-        table.constraints.append(trigger)
+        try:
+            table = self._take_table(cursor)
+        except _NoEffectError:
+            subject = f"view {cursor.get_previous_token().text.lower()}: {name}"
+            code = read_code(cursor.take_rest())
+            self._catalog.events[subject] = Constraint("trigger", name, [], location, code=code)
+            return
+        TableEditor(self._catalog, table).drop_constraint(name, ("trigger",), is_optional=True)
+        code = read_code(cursor.take_rest())
+        table.constraints.append(Constraint("trigger", name, [], location, code=code))
 
-    def _change_event(self, verb: str, cursor: Cursor) -> None:
-        location, name = cursor.get_location(), cursor.take_qualified_name()[-1]
-        earlier = self._catalog.events.pop(name, None)
-        if verb != "DROP":
-            words = _collect_words(cursor) | (earlier.words if earlier else frozenset())
-            self._catalog.events[name] = Constraint("trigger", name, [], location, words=words)
-
-    def _change_named_objects(self, verb: str, cursor: Cursor, is_optional: bool) -> None:
+    def _change_named_objects(
+        self, verb: str, kinds: tuple[str, ...], cursor: Cursor, is_optional: bool
+    ) -> None:
         for item in cursor.iter_items() if verb == "DROP" else [cursor]:
             *schemas, name = item.take_qualified_name()
+            if (
+                is_optional
+                and item.find_phrase("ON")
+                and not self._find_table(
+                    Cursor(item.tokens[item.position + 1 :]).take_qualified_name()
+                )
+            ):
+                continue
             tables = [self._take_table(item)] if item.take_phrase("ON") else None
             owners = [
                 (table, constraint)
                 for table in tables or self._catalog.tables.values()
-                if (constraint := table.find_constraint(name))
+                if (constraint := table.find_constraint(name, kinds))
                 and (not schemas or table.schema in ("", schemas[-1]))
             ]
             if verb == "ALTER" and not item.take_phrase("RENAME TO"):
+                item.expect_phrase(*_NEUTRAL_INDEX_ACTIONS)
                 return
             if len(owners) > 1 or not (owners or is_optional):
                 raise StatementError(f"{len(owners)} tables have an object with the name {name}")
             for table, constraint in owners:
                 if verb == "DROP":
-                    table.constraints.remove(constraint)
+                    self._catalog.remove_constraint(table, constraint)
                 else:
                     constraint.name = item.take_name()
 
-    def _change_type(self, verb: str, cursor: Cursor) -> None:
-        enumerations, name = self._catalog.enumerations, cursor.take_qualified_name()[-1]
-        if verb == "DROP":
-            for table in self._catalog.tables.values():
-                names = [key for key, item in table.columns.items() if item.type_name == name]
-                for column_name in names:
-                    table.drop_column(column_name, is_mysql=False)
-            enumerations.pop(name, None)
-            if cursor.take_phrase(","):
-                self._change_type(verb, cursor)
-        elif cursor.take_phrase("AS ENUM"):
-            enumerations[name] = cursor.list_strings()
-        elif name not in enumerations:
-            return
-        elif cursor.take_phrase("ADD VALUE"):
-            enumerations[name] = (*dict.fromkeys(enumerations[name] + cursor.list_strings()),)
-        elif cursor.take_phrase("RENAME VALUE"):
-            renames = dict(zip(cursor.list_strings(), cursor.list_strings()[1:], strict=False))
-            enumerations[name] = tuple(renames.get(value, value) for value in enumerations[name])
-        elif cursor.take_phrase("RENAME TO"):
-            new_name = cursor.take_name()
-            enumerations[new_name] = enumerations.pop(name)
-            for table in self._catalog.tables.values():
-                for column in table.columns.values():
-                    column.type_name = new_name if column.type_name == name else column.type_name
+
+def _check_optional_names(tokens: list[Token]) -> None:
+    """A placeholder of Flyway names no known object, so `IF EXISTS` would hide the statement."""
+    for index, token in enumerate(tokens):
+        if token.keyword == "EXISTS" and index > 1 and tokens[index - 1].keyword == "IF":
+            name = Cursor(tokens[index + 1 :]).take_qualified_name()[-1]
+            if "${" in name:
+                raise StatementError(f"the value of the placeholder in {name} is unknown")

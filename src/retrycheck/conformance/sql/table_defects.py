@@ -19,12 +19,44 @@ def iter_table_defects(
             message = f"The {'table' if each is table else f'partition {each.name}'} {defect}."
             hint = "Use a durable, transactional table."
             yield Finding("mismatch", "durability", subject, message, location, each.location, hint)
+        tokens = [column.unknown_option for column in each.columns.values()]
+        tokens += (index.unknown_option for index in each.list_unique_indexes())
+        for token in filter(None, (*each.unknown_options, *tokens)):
+            yield Finding(
+                "unverified",
+                "option",
+                f"{subject}: {token.text[:40].lower()}",
+                "This option of the table, a column or a unique index is not understood.",
+                location,
+                token.get_location(),
+                "If it loses no row and changes no key or value, `accept` this in the bindings.",
+            )
         for trigger in _list_triggers(each):
             message = "A trigger, rule or policy of the table runs code that is not compared."
             name = f"{subject}: {trigger.name}"
             yield Finding(
                 "unverified", "trigger", name, message, location, trigger.location, _TRIGGER_HINT
             )
+
+
+def iter_cascade_findings(
+    catalog: Catalog, subjects: dict[SqlTable, str], permanent_tables: set[SqlTable]
+) -> Iterator[Finding]:
+    """`subjects` has the modelled tables and outboxes. No step deletes from `permanent_tables`."""
+    for table, subject in subjects.items():
+        for key in table.constraints:
+            parent = key.referenced_table
+            is_dropped = parent is not None and parent not in catalog.tables.values()
+            if key.delete_action and not is_dropped and parent not in permanent_tables:
+                yield Finding(
+                    "unverified",
+                    "cascade",
+                    f"{subject}: {format_names(key.columns)}",
+                    f"With ON DELETE {key.delete_action}, a deletion elsewhere changes its rows.",
+                    None,
+                    key.location,
+                    "If no row is deleted while an input can still arrive, `accept` this.",
+                )
 
 
 def iter_outbox_findings(
@@ -46,7 +78,7 @@ def iter_outbox_findings(
     yield from iter_table_defects(subject, location, tables[0], catalog)
     for table in (*tables, *catalog.list_partitions(tables[0])):
         for index in table.list_unique_indexes():
-            columns = [table.columns[name] for name in index.columns]
+            columns = [table.columns[name] for name in index.columns if not index.is_coarse]
             is_random_key = index.kind == "primary" and [c.type_name for c in columns] == ["uuid"]
             if not (is_random_key or index.is_inherited or any(c.is_generated for c in columns)):
                 yield Finding(
@@ -61,20 +93,25 @@ def iter_outbox_findings(
 
 
 def iter_indirect_writers(catalog: Catalog, modelled_names: set[str]) -> Iterator[Finding]:
-    """Yield the events, and the triggers of other tables, whose code names a modelled table."""
-    codes = [(f"event {name}", event) for name, event in catalog.events.items()]
+    """Yield the events, and the triggers of other tables, that may change a modelled table."""
+    codes = list(catalog.events.items())
     codes += (
         (f"table {table.name}: {trigger.name}", trigger)
         for table in catalog.tables.values()
-        if table.name not in modelled_names and table.parent is None
+        if table.name not in modelled_names and _get_root(table).name not in modelled_names
         for trigger in _list_triggers(table)
     )
-    for subject, code in codes:
-        if names := sorted(catalog.collect_words(code) & modelled_names):
+    for subject, trigger in codes:
+        code = catalog.collect_code(trigger.code, by_calls=False)
+        if names := sorted(code.words & modelled_names) or ["any table"] * code.is_dynamic:
             message = f"Its code may change {', '.join(names)}, and is not compared."
             yield Finding(
-                "unverified", "trigger", subject, message, None, code.location, _TRIGGER_HINT
+                "unverified", "trigger", subject, message, None, trigger.location, _TRIGGER_HINT
             )
+
+
+def _get_root(table: SqlTable) -> SqlTable:
+    return table if table.parent is None else _get_root(table.parent)
 
 
 def _list_triggers(table: SqlTable) -> list[Constraint]:

@@ -20,7 +20,6 @@ from retrycheck.conformance.traces.events import (
     get_status_code,
 )
 from retrycheck.conformance.traces.otlp import Batch, Span, convert_attributes, iter_batches
-from retrycheck.conformance.traces.queries import Statement
 from retrycheck.conformance.traces.records import Attempt, Entry, SpanRecord
 from retrycheck.conformance.traces.sequencing import build_attempt
 
@@ -114,9 +113,12 @@ class SpanStore:
         ):
             record.entry = self._read_entry(span.name, attributes, is_error, operation == "receive")
         elif events:
+            if record.end < record.start:
+                events = (Event("unknown", mode="a span without an end"),)
             record.events = self._events.setdefault(events, events)
+            record.is_named = "retrycheck.step" in attributes or "retrycheck.message" in attributes
             record.connection = attributes.get("retrycheck.db.connection", "")
-            record.keys = _read_keys(events[-1].statement, attributes) or None
+            record.keys = _read_keys(events, attributes) or None
         return record
 
     def _read_entry(
@@ -153,17 +155,10 @@ def _create_matcher(globs: Globs) -> Callable[[str], bool]:
     return functools.lru_cache(4096)(lambda name: matches_any(name, globs))
 
 
-def _read_keys(statement: Statement, attributes: Attributes) -> dict[str, str]:
-    keys = {
-        column: attributes[name]
-        for clause, column, name in statement.parameters
-        if clause != "set" and name in attributes
-    }
-    if statement.kind == "insert":
-        keys |= {
-            name: item.text for name, item in statement.values.items() if item.kind == "literal"
-        }
-    if not statement.target and (key := get_key(attributes)):
+def _read_keys(events: tuple[Event, ...], attributes: Attributes) -> dict[str, str]:
+    names = (name for event in events for name in event.statement.attribute_names)
+    keys = {name: attributes[name] for name in names if name in attributes}
+    if not events[-1].statement.target and (key := get_key(attributes)):
         keys[""] = key
     return keys
 
@@ -176,23 +171,52 @@ def _collect_members(
     A call, publish or lock hides the spans of the client library below it, but not its queries.
     An entry below one of those is its receiver, and is appended to `roots`.
     """
-    members, nested, pending = list[SpanRecord](), list[SpanRecord](), [(root, False)]
+    members, nested = list[SpanRecord](), list[SpanRecord]()
+    hidden_calls = defaultdict[SpanRecord, list[SpanRecord]](list)
+    pending: list[tuple[SpanRecord, SpanRecord | None]] = [(root, None)]
     while pending:
-        span, is_hidden = pending.pop()
+        span, outer = pending.pop()
         if span.entry is not None and span is not root:
-            (roots if is_hidden else nested).append(span)
+            (roots if outer else nested).append(span)
             continue
         if span.is_ignored:
             continue
         if span.events:
-            is_query = bool(span.events[0].statement.kind)
-            if not is_hidden or (is_query and "lock" not in span.events[0].kind):
-                span.is_nested = is_hidden
+            event = span.events[0]
+            is_query = bool(event.statement.kind)
+            if (
+                outer is None
+                or (is_query and "lock" not in event.kind)
+                or _is_own_step(span, outer)
+            ):
+                span.is_nested = outer is not None
                 members.append(span)
-            is_hidden |= not is_query
+                outer = outer if is_query else span
+            elif event.kind == outer.events[0].kind == "call":
+                hidden_calls[outer].append(span)
         if span.span_id in children:
-            pending += ((child, is_hidden) for child in children[span.span_id])
+            pending += ((child, outer) for child in children[span.span_id])
+    for outer, calls in hidden_calls.items():
+        if _has_resend(calls):
+            outer.events = (outer.events[0]._replace(outcome="timeout"), *outer.events)
     return members, nested
+
+
+def _is_own_step(span: SpanRecord, outer: SpanRecord) -> bool:
+    """Return whether `span` is a step of the model, and no part of the library of `outer`."""
+    return span.is_named and span.events[0][:2] != outer.events[0][:2]
+
+
+def _has_resend(calls: list[SpanRecord]) -> bool:
+    """Return whether one of the requests of a client library follows a failure of the same."""
+    failures = [span for span in calls if span.events[0].outcome == "timeout"]
+    return any(
+        failure.end <= span.start
+        and span is not failure
+        and span.events[0][:2] == failure.events[0][:2]
+        for failure in failures
+        for span in calls
+    )
 
 
 def _merge_entries(outer: Entry, inner: Entry) -> Entry:

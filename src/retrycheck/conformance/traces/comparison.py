@@ -13,6 +13,8 @@ from retrycheck.conformance.declarations import DeclaredModel, Operation, Servic
 from retrycheck.conformance.documents import get_flag, get_member
 from retrycheck.conformance.findings import Comparison, Finding, format_count
 from retrycheck.conformance.procedures import iter_step_nodes
+from retrycheck.conformance.sql.catalog import Catalog
+from retrycheck.conformance.traces.amounts import AmountChecker
 from retrycheck.conformance.traces.attempts import SpanStore
 from retrycheck.conformance.traces.conditions import Facts
 from retrycheck.conformance.traces.events import (
@@ -27,9 +29,12 @@ from retrycheck.conformance.traces.graph import Goal, Graph, UnsupportedStepErro
 from retrycheck.conformance.traces.keys import KeyChecker
 from retrycheck.conformance.traces.matching import Match, Matcher, Mismatch, StateLimitError
 from retrycheck.conformance.traces.records import Attempt, Entry
-from retrycheck.conformance.traces.relays import find_unconfirmed_row, find_unmatched_mark, is_relay
+from retrycheck.conformance.traces.relays import RelayChecker, is_relay
+from retrycheck.schema.locations import Location
 
 _MAX_LISTED_EVENTS = 12
+_ACKNOWLEDGEMENT = Event("acknowledge")
+_CLAUSE_HINT = "Change the code or the model. If they mean the same, `accept` this in the bindings."
 
 
 def compare_traces(
@@ -37,7 +42,7 @@ def compare_traces(
     services: list[Service],
     paths: Sequence[Path],
     bindings: Bindings,
-    surrogate_keys: dict[str, set[str]],
+    catalog: Catalog | None,
 ) -> Comparison:
     entry_names = {name for service in services for name in _list_entry_names(service, bindings)}
     reader = EventReader(bindings, _iter_literals(model, bindings))
@@ -49,7 +54,7 @@ def compare_traces(
         names = store.select_service_names(globs, is_only_service=len(services) == 1)
         used_names.update(names)
         attempts = [attempt for name in names for attempt in store.iter_attempts(name)]
-        context = ServiceContext(service, bindings, surrogate_keys)
+        context = ServiceContext(service, bindings, catalog)
         findings += _ServiceComparison(model, context, reader, attempts, counts).iter_findings()
     if other_names := sorted(store.traces.keys() - used_names):
         message = f"The spans of these services were not compared: {', '.join(other_names)}."
@@ -60,6 +65,8 @@ def compare_traces(
         f"{format_count(store.span_count, 'span')}; "
         f"{counts['observed']:,} of {counts['goal']:,} steps and branches observed"
     )
+    if key_count := counts["unrecorded key"]:
+        summary += f"; {format_count(key_count, 'key')} not recorded, and so not compared"
     return Comparison(findings, [summary])
 
 
@@ -89,13 +96,17 @@ def _iter_literals(model: DeclaredModel, bindings: Bindings) -> Iterator[str]:
 class _Result(NamedTuple):
     match: Match | Mismatch
     keyed_events: list[tuple[int, Vertex]]
+    unknown_clauses: list[tuple[int, Location, str]]
 
 
 class _OperationComparison:
     """Attempts with the same events are matched once."""
 
-    def __init__(self, graph: Graph, keys: KeyChecker, has_boundaries: bool) -> None:
+    def __init__(
+        self, graph: Graph, keys: KeyChecker, amounts: AmountChecker, has_boundaries: bool
+    ) -> None:
         self.graph = graph
+        self.amounts = amounts
         self.keys = keys
         self.attempt_count = 0
         self.goals = set[Goal]()
@@ -107,14 +118,30 @@ class _OperationComparison:
     def _match_events(self, events: tuple[Event, ...], facts: Facts) -> _Result:
         match = self._matcher.match_events(events, facts)
         if isinstance(match, Mismatch):
-            return _Result(match, [])
+            return _Result(match, [], [])
         self.goals |= match.goals
         for event, vertices in zip(events, match.steps, strict=True):
             for vertex in vertices:
                 # One span that shows it is enough.
                 if vertex.expectation is not None and self.gaps.get(vertex, True):
                     self.gaps[vertex] = vertex.expectation.find_gap(event)
-        return _Result(match, self.keys.list_keyed_events(match))
+        clauses = list(self._iter_unknown_clauses(events, match))
+        return _Result(match, self.keys.list_keyed_events(match), clauses)
+
+    def _iter_unknown_clauses(
+        self, events: tuple[Event, ...], match: Match
+    ) -> Iterator[tuple[int, Location, str]]:
+        poll = self.graph.poll
+        for index, (event, vertices) in enumerate(zip(events, match.steps, strict=True)):
+            steps = [(v.expectation, v.is_in_loop) for v in vertices if v.expectation is not None]
+            if not steps and poll and poll.is_poll_query(event):
+                steps = [(poll, True)]
+            texts = {
+                step.step.get_location(): step.find_unknown_clause(event, is_in_loop or bool(poll))
+                for step, is_in_loop in steps
+            }
+            if texts and all(texts.values()):
+                yield index, *min(texts.items())
 
     def iter_unobserved_goals(self) -> Iterator[Goal]:
         goals = (item.goal for item in self.graph.vertices if item.goal is not None)
@@ -141,6 +168,7 @@ class _ServiceComparison:
             context.get_outbox(name).table.lower().rpartition(".")[2]
             for name in list_outboxes(self._service)
         }
+        self._relays = RelayChecker(context, attempts, self._outbox_tables)
         self._operations: dict[str, _OperationComparison] = {}
         self._findings: dict[tuple[str, str, str], Finding] = {}
         self._attempt_counts = Counter[tuple[str, str, str]]()
@@ -162,13 +190,16 @@ class _ServiceComparison:
         for comparison in self._operations.values():
             yield from self._iter_coverage_findings(comparison)
         yield from self._iter_boundary_findings()
+        yield from self._relays.iter_topic_findings()
 
     def _add_operation(self, name: str, operation: Operation) -> None:
         if get_flag(operation.node, "durable"):
             raise UnsupportedStepError("durable")
         graph = Graph(operation, self._context)
         keys = KeyChecker(graph, self._service, self._model)
-        self._operations[name] = _OperationComparison(graph, keys, self._has_boundaries)
+        self._operations[name] = _OperationComparison(
+            graph, keys, AmountChecker(graph, self._model), self._has_boundaries
+        )
 
     def _add_attempt(self, attempt: Attempt) -> None:
         entry, events = attempt.entry, attempt.events
@@ -177,7 +208,9 @@ class _ServiceComparison:
         for index, event in enumerate(events):
             if event.kind == "unknown":
                 message = "The statement was not understood, so its attempt was not compared."
-                hint = "If it is a function without effects, `ignore` it in the bindings."
+                hint = (
+                    "If it is a function or a setting without effects, `ignore` it in the bindings."
+                )
                 hint = hint if event.statement.kind else "Change the code, or `accept` this."
                 code = "statement-not-understood"
                 finding = Finding(
@@ -203,7 +236,7 @@ class _ServiceComparison:
             if value in self._literals
         )
         results = [(item, item.match_events(attempt.events, facts)) for item in candidates]
-        comparison, (match, keyed_events) = max(
+        comparison, (match, keyed_events, unknown_clauses) = max(
             results, key=lambda item: getattr(item[1].match, "event_index", len(attempt.events))
         )
         operation = comparison.graph.operation
@@ -215,6 +248,14 @@ class _ServiceComparison:
         self._counts["attempt"] += 1
         if isinstance(match, Match):
             comparison.keys.add_attempt(attempt, keyed_events)
+            problems = [("clause", *item) for item in unknown_clauses]
+            problems += (
+                ("amount", *item) for item in comparison.amounts.iter_differences(attempt, match)
+            )
+            for code, index, location, message in problems:
+                subject = f"{operation.name}: {attempt.events[index].format_step()}"
+                finding = Finding("unverified", code, subject, message, location, hint=_CLAUSE_HINT)
+                self._add_finding(finding, attempt, index)
             return
         event = attempt.events[match.event_index]
         finding = Finding(
@@ -231,19 +272,17 @@ class _ServiceComparison:
     def _check_unbound_attempt(self, attempt: Attempt) -> None:
         events, entry, name = attempt.events, attempt.entry, self._service.name
         work_index = next((i for i, event in enumerate(events) if event.kind in WORK_KINDS), None)
-        if work_index is None:
-            return
         if is_relay(events, self._outbox_tables):
-            if (index := find_unconfirmed_row(events)) is not None:
-                message = "The relay marks a row of the outbox before the broker has confirmed it."
-                hint = "Mark a row after its publish succeeds. Proofs assume that no row is lost."
-                finding = Finding("mismatch", "relay", f"{name}: relay", message, hint=hint)
+            for index, finding in self._relays.iter_findings(events):
                 self._add_finding(finding, attempt, index)
-            elif (index := find_unmatched_mark(events)) is not None:
-                message = "The relay may mark a row of the outbox that it has not published."
-                hint = "Mark the published rows by their keys, or `accept` this in the bindings."
-                finding = Finding("unverified", "relay", f"{name}: relay", message, hint=hint)
-                self._add_finding(finding, attempt, index)
+        elif work_index is None:
+            # A consumer's span of an ignored topic has only its acknowledgement.
+            if _ACKNOWLEDGEMENT in events and not (entry and entry.topic):
+                message = "This acknowledgement is in no attempt, so it may precede the work."
+                hint = "Record it below the span of its delivery, or `ignore` the span."
+                subject = f"{name}: acknowledge"
+                finding = Finding("unverified", "outside-attempt", subject, message, hint=hint)
+                self._add_finding(finding, attempt, events.index(_ACKNOWLEDGEMENT))
         elif entry is None:
             message = "This work is below no server or consumer span, so it was not compared."
             hint = "Give the handler a span with `retrycheck.operation`, or `ignore` the span."
@@ -295,6 +334,7 @@ class _ServiceComparison:
         operation, unobserved = comparison.graph.operation, list(comparison.iter_unobserved_goals())
         self._counts["goal"] += len(comparison.goals) + len(unobserved)
         self._counts["observed"] += len(comparison.goals)
+        self._counts["unrecorded key"] += comparison.keys.count_unrecorded_keys()
         key_findings = comparison.keys.iter_findings()
         # The attempts that a mismatch ended may be those that reach the remaining steps.
         if comparison.has_mismatch:

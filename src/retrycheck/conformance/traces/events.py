@@ -8,12 +8,14 @@ from typing import NamedTuple
 
 from retrycheck.conformance.bindings import Bindings, OutboxBinding, matches_any
 from retrycheck.conformance.findings import format_names
+from retrycheck.conformance.traces.operands import Operand
 from retrycheck.conformance.traces.queries import Statement, parse_query
 
 SERVER, CLIENT, PRODUCER, CONSUMER = 2, 3, 4, 5
 TABLE_KINDS = ("read", "insert", "update", "delete")
 WORK_KINDS = ("insert", "update", "delete", "publish", "call")
 NO_STATEMENT = Statement("")
+_FAILED_STATEMENT = Statement("error")
 
 Attributes = dict[str, str]
 
@@ -29,6 +31,15 @@ _REDIS_OPERATIONS = {
     **dict.fromkeys(("XREAD", "XREADGROUP", "XCLAIM", "XAUTOCLAIM", "XPENDING"), "receive"),
     "XACK": "ack",
 }
+_ACKNOWLEDGING_VERBS = ("ack", "acknowledge", "complete", "commit", "delete")
+_RETURNING_VERBS = ("nack", "abandon", "modack", "renew", "defer")
+# A driver's spans without a statement, such as `sql.rows` and `pg-pool.connect`.
+_DRIVER_SPAN = re.compile(
+    r"(?:.*[ ./_-])?(?:(?P<end>commit|rollback)|begin(?:_?tx)?|connect(?:ion)?|ping|close|rows"
+    r"|reset_session|acquire|release|prepare|cursor|fetch\w*|transaction)",
+    re.IGNORECASE,
+)
+_MAX_BATCH_LENGTH = 1000
 _URL_PATTERN = re.compile(r"(?:\w+://)?(?:[^/@]*@)?([^/?#]*)([^?#]*)")
 _MAX_CACHED_ADDRESSES = 4096
 
@@ -40,8 +51,8 @@ class Event(NamedTuple):
     `target` is a table of the database, or the model's name of a topic, a callee or a lock.
     `mode` is that of `statement`, `lookup` or `call`, or the type of a message. `outcome` is that
     of a call, a returned status, or `true` or `false` for whether a row or a lock was obtained.
-    `isolation` is empty outside a transaction. `literals` has the clause, the column and the value
-    of each parameter that is a literal of the model. `has_key` is `None` if it was not recorded.
+    `isolation` is empty outside a transaction. `literals` has the attribute's name and the value of
+    each parameter that is a literal of the model. `has_key` is `None` if it was not recorded.
     """
 
     kind: str
@@ -51,8 +62,9 @@ class Event(NamedTuple):
     is_error: bool = False
     isolation: str = ""
     statement: Statement = NO_STATEMENT
-    literals: tuple[tuple[str, str, str], ...] = ()
+    literals: tuple[tuple[str, str], ...] = ()
     has_key: bool | None = None
+    has_several_rows: bool = False
 
     @property
     def is_plain_read(self) -> bool:
@@ -63,9 +75,13 @@ class Event(NamedTuple):
         statement = self.statement
         operands = {"where": statement.equalities, "set": statement.assignments}
         operand = operands.get(clause, statement.values).get(column)
-        if operand is not None and operand.kind == "literal":
+        literal = self.resolve_literal(operand) if operand else ""
+        return "" if literal == "null" else literal
+
+    def resolve_literal(self, operand: Operand) -> str:
+        if operand.kind == "literal":
             return operand.text
-        return next((item[2] for item in self.literals if item[:2] == (clause, column)), "")
+        return next((value for name, value in self.literals if name == operand.text), "")
 
     def format_step(self) -> str:
         return f"{self.kind} {self.target}".strip()
@@ -98,6 +114,15 @@ def normalize_literal(text: str) -> str:
     return re.sub(r"(?<=\w)[- ](?=\w)", "_", text).lower()
 
 
+def compute_digest(text: str) -> str:
+    return f"sha256:{hashlib.sha256(text.encode(errors='replace')).hexdigest()[:16]}"
+
+
+def is_same_value(first: str, second: str) -> bool:
+    """Either can be a digest."""
+    return first in (second, compute_digest(second)) or compute_digest(first) == second
+
+
 def get_attribute(attributes: Attributes, *names: str) -> str:
     for name in names:
         if name in attributes:
@@ -127,13 +152,22 @@ class EventReader:
             form: literal
             for literal in (*literals, "true", "false")
             for text in (literal, literal.upper())
-            for form in (text, f"sha256:{hashlib.sha256(text.encode()).hexdigest()[:16]}")
+            for form in (text, compute_digest(text))
         }
         self.find_topic = functools.lru_cache(_MAX_CACHED_ADDRESSES)(bindings.find_topic)
         self._find_callee = functools.lru_cache(_MAX_CACHED_ADDRESSES)(self._match_callee)
         self._is_ignored = functools.lru_cache(_MAX_CACHED_ADDRESSES)(self._match_ignored)
 
     def read_events(
+        self, name: str, kind: int, attributes: Attributes, is_error: bool
+    ) -> tuple[Event, ...]:
+        """Adds the constants of a query to `attributes`."""
+        events = self._read_events(name, kind, attributes, is_error)
+        size = get_attribute(attributes, "db.operation.batch.size", "messaging.batch.message_count")
+        is_repeated = len(events) == 1 and events[0].kind in WORK_KINDS and size.isdecimal()
+        return events * min(int(size[:9]), _MAX_BATCH_LENGTH) if is_repeated else events
+
+    def _read_events(
         self, name: str, kind: int, attributes: Attributes, is_error: bool
     ) -> tuple[Event, ...]:
         step = attributes.get("retrycheck.step")
@@ -143,8 +177,10 @@ class EventReader:
         if step in ("lock", "unlock"):
             outcome = attributes.get("retrycheck.lock.acquired", "")
             return (Event(step, target, "", outcome, is_error),)
+        if step not in (None, "call", "lookup"):
+            return (Event("unknown", mode=f"the `retrycheck.step` {step[:40]}"),)
         if step is None and system in _SQL_SYSTEMS:
-            return self._read_query(attributes, _SQL_SYSTEMS[system], is_error)
+            return self._read_query(name, attributes, _SQL_SYSTEMS[system], is_error)
         destination = get_destination(attributes)
         if system == "redis" and step is None and not operation:
             text = get_attribute(attributes, "db.query.text", "db.statement") or name
@@ -152,8 +188,12 @@ class EventReader:
             operation = _REDIS_OPERATIONS.get(command.upper(), "")
             destination = destination or argument.strip("?")
         if operation in ("settle", "ack"):
-            verb = attributes.get("messaging.operation.name", operation)
-            return (Event("acknowledge"),) if verb in ("ack", "complete", "commit") else ()
+            verb = attributes.get("messaging.operation.name", operation).lower()
+            if verb in _ACKNOWLEDGING_VERBS:
+                return (Event("acknowledge"),)
+            return (Event("unknown", mode=f"the settlement {verb}"),) * (
+                verb not in _RETURNING_VERBS
+            )
         if operation in ("receive", "process", "create"):
             return ()
         if kind == PRODUCER or operation in ("send", "publish"):
@@ -161,15 +201,21 @@ class EventReader:
             message = self._bindings.find_message(topic, attributes.get("retrycheck.message", ""))
             event = Event("publish", topic, message, is_error=is_error)
             return () if self._is_ignored("topics", topic) else (event,)
-        if kind == CLIENT or step in ("call", "lookup"):
+        has_url = not kind and get_attribute(attributes, "url.full", "http.url")
+        if kind == CLIENT or step or system or has_url:
             return self._read_call(name, attributes, is_error)
         return ()
 
     def _read_query(
-        self, attributes: Attributes, is_mysql: bool, is_error: bool
+        self, name: str, attributes: Attributes, is_mysql: bool, is_error: bool
     ) -> tuple[Event, ...]:
         text = get_attribute(attributes, "db.query.text", "db.statement", "db.operation.name")
-        statements = parse_query(text, is_mysql)
+        if not text.strip():
+            if not (match := _DRIVER_SPAN.fullmatch(name)):
+                return (Event("unknown", mode=f"the query {name[:40]} without its text"),)
+            text = match["end"] or ""
+        statements, constants = parse_query(text, is_mysql)
+        attributes.update(constants)
         count = get_attribute(
             attributes, "retrycheck.db.affected_rows", "db.response.returned_rows"
         )
@@ -184,17 +230,18 @@ class EventReader:
             has_count &= kind in TABLE_KINDS and not (is_mysql and statement.mode == "update")
             outcome = ("false" if count == "0" else "true") if has_count else ""
             literals = tuple(
-                (clause, column, self.literals[value])
-                for clause, column, name in statement.parameters
-                if (value := attributes.get(name, "")) in self.literals
+                (key, self.literals[value])
+                for key in statement.attribute_names
+                if (value := attributes.get(key, "")) in self.literals
             )
             default_level = "mysql_repeatable_read" if is_mysql else "read_committed"
             isolation = default_level if kind in ("begin", "isolation") else ""
-            events.append(
-                Event(
-                    kind, target, statement.mode, outcome, is_error, isolation, statement, literals
-                )
-            )
+            event = Event(kind, target, statement.mode, outcome, is_error, isolation, statement)
+            has_several_rows = has_count and kind != "read" and count not in ("0", "1")
+            events.append(event._replace(literals=literals, has_several_rows=has_several_rows))
+        # Any error ends a transaction of PostgreSQL, also that of a statement which is ignored.
+        if is_error and not events:
+            return (Event("error", is_error=True, statement=_FAILED_STATEMENT),)
         return tuple(events)
 
     def _read_call(self, name: str, attributes: Attributes, is_error: bool) -> tuple[Event, ...]:

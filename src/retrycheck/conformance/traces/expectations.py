@@ -8,6 +8,8 @@ from retrycheck.conformance.bindings import Bindings, OutboxBinding, ServiceBind
 from retrycheck.conformance.declarations import Service
 from retrycheck.conformance.documents import get_flag, get_mapping, get_text, list_texts
 from retrycheck.conformance.findings import format_names
+from retrycheck.conformance.sql.catalog import CONSTRAINT_KINDS, Catalog, SqlTable
+from retrycheck.conformance.sql.comparison import find_surrogate_keys
 from retrycheck.conformance.traces.conditions import Expressions, get_literal, list_members
 from retrycheck.conformance.traces.events import (
     TABLE_KINDS,
@@ -15,17 +17,18 @@ from retrycheck.conformance.traces.events import (
     normalize_literal,
     read_outbox_row,
 )
+from retrycheck.conformance.traces.predicates import compare_tests, is_sum
 from retrycheck.model.syntax.nodes import Node
 
 STEP_KINDS = (*TABLE_KINDS, "publish", "call", "lookup", "lock")
 
 
 class ServiceContext(NamedTuple):
-    """`surrogate_keys` has the generated unique columns of the schema's tables, if it is known."""
+    """`catalog` is `None` if no schema was given."""
 
     service: Service
     bindings: Bindings
-    surrogate_keys: dict[str, set[str]]
+    catalog: Catalog | None
 
     @property
     def binding(self) -> ServiceBinding:
@@ -33,6 +36,10 @@ class ServiceContext(NamedTuple):
 
     def get_outbox(self, name: str) -> OutboxBinding:
         return self.binding.outboxes.get(name, OutboxBinding(name))
+
+    def find_table(self, name: str) -> SqlTable | None:
+        tables = self.catalog.find_tables(name.lower()) if self.catalog else []
+        return tables[0] if len(tables) == 1 else None
 
 
 class Gap(NamedTuple):
@@ -56,12 +63,14 @@ class Expectation:
         self.key_columns: tuple[str, ...] = ()
         self._context = context
         self._parser = parser
+        self._actual_table: SqlTable | None = None
         self._differences: dict[Event, str | None] = {}
         self._event_kind, self._event_target = kind.replace("lookup", "call"), self.target
         if kind in TABLE_KINDS:
             self._table = context.service.tables[self.target]
             self._table_binding = context.binding.get_table(self.target)
             self._schema, _, self._event_target = self._table_binding.name.rpartition(".")
+            self._actual_table = context.find_table(self._table_binding.name)
             key = self._table.unique_indexes.get(get_text(step, "index"), self._table.key).columns
             length = len(list_texts(step, "prefix")) if self._has_option("prefix") else len(key)
             self.key_columns = tuple(map(self._table_binding.get_column_name, key[:length]))
@@ -69,6 +78,7 @@ class Expectation:
             self._event_kind = "insert"
             name = context.get_outbox(outbox).table.lower()
             self._schema, _, self._event_target = name.rpartition(".")
+            self._actual_table = context.find_table(name)
 
     def format_step(self) -> str:
         return f"{self.kind} {self.target}"
@@ -78,6 +88,11 @@ class Expectation:
         if event not in self._differences:
             self._differences[event] = self._compare_event(event)
         return self._differences[event]
+
+    def is_poll_query(self, event: Event) -> bool:
+        """Return whether `event` selects the rows of this `poll`, and not one row by its key."""
+        is_by_key = set(self.key_columns) <= event.statement.equalities.keys()
+        return self.find_difference(event) == "" and not is_by_key
 
     def find_gap(self, event: Event) -> Gap | None:
         """Return what `event`, which matches, does not show."""
@@ -94,6 +109,78 @@ class Expectation:
             source = "`retrycheck.message`" if is_direct else "the outbox's `message_column`"
             return Gap("message", f"Supply {source}, whose value must be in the trace.")
         return None
+
+    def find_unknown_clause(self, event: Event, is_batch: bool) -> str:
+        """Return what may make the statement of `event`, which matches, differ from the step.
+
+        With `is_batch`, one statement may stand for the step on each of several rows.
+        """
+        if event.kind not in TABLE_KINDS:
+            return ""
+        return next(self._iter_unknown_clauses(event, is_batch), "")
+
+    def _iter_unknown_clauses(self, event: Event, is_batch: bool) -> Iterator[str]:
+        statement, catalog = event.statement, self._context.catalog
+        if catalog and self._actual_table and statement.schema and not self._schema:
+            is_other = self._actual_table.schema or statement.schema in catalog.schema_names
+            if is_other and statement.schema != (self._actual_table.schema or "public"):
+                yield f"Its schema {statement.schema} may not be that of the table."
+        # An ORM loads a row together with those that it refers to.
+        is_eager = statement.restriction == "JOIN" and self.kind == "read" and not self._is_poll
+        if statement.restriction and not is_eager and (self._is_poll or not is_batch):
+            yield f"Its {statement.restriction} can change which rows it reads or writes."
+        if self.kind == "publish":
+            if event.mode != "fail" or event.outcome == "false":
+                yield "It can leave the outbox without the message."
+            return
+        if event.has_several_rows and self._table.is_unique and not is_batch:
+            yield "It changed several rows, and the step changes one."
+        if self.kind == "insert":
+            yield from self._iter_unknown_insert_clauses(event)
+        operands = statement.values if self.kind == "insert" else statement.equalities
+        is_input = all(text.startswith("input.") for text in list_texts(self.step, "key"))
+        for column in self.key_columns:
+            kind = operands[column].kind if column in operands else ""
+            if is_input and kind in ("expression", "query", "list") and not is_batch:
+                yield f"It computes {column}, which the model takes from the input."
+            assigned = statement.assignments.get(column)
+            if assigned and assigned.kind not in ("parameter", "constant", "literal", "excluded"):
+                yield f"It changes the key column {column}."
+        yield from self._iter_unknown_tests(event)
+        for column, value in self.parse_columns("set").items():
+            operand, name = statement.assignments.get(column), self._get_model_name(column)
+            if operand and is_sum(value, name) and operand.text != "sum":
+                yield f"The model adds to {column}, and the statement computes it otherwise."
+
+    def _iter_unknown_insert_clauses(self, event: Event) -> Iterator[str]:
+        if not event.statement.values:
+            yield "It names no columns, so its key and its values were not compared."
+        if (name := event.statement.conflict_constraint) and self._actual_table:
+            index = self._actual_table.find_constraint(name, CONSTRAINT_KINDS)
+            if index is None or set(index.columns) not in self._list_keys():
+                yield f"It handles a conflict on {name}, which may not be the key."
+
+    def _iter_unknown_tests(self, event: Event) -> Iterator[str]:
+        condition = self._parse_condition()
+        expected = set(map(self._table_binding.get_column_name, list_members(condition, "row")))
+        keys = {*self.key_columns, *self._list_surrogate_keys()}
+        can_expire = self._table.has_retention or "expired(" in ast.unparse(condition)
+        for test in event.statement.tests:
+            if test.column in expected or matches_any(
+                test.column, self._table_binding.ignored_columns
+            ):
+                continue
+            if not test.column:
+                yield "A part of its condition tests no column of the table."
+            elif test.operator != "in" if test.column in keys else not can_expire:
+                yield f"Its condition tests {test.column}, and the model's does not."
+        yield from (text for is_certain, text in self._compare_tests(event) if not is_certain)
+
+    def _compare_tests(self, event: Event) -> Iterator[tuple[bool, str]]:
+        condition = self._parse_condition()
+        for name in sorted(list_members(condition, "row")):
+            column = self._table_binding.get_column_name(name)
+            yield from compare_tests(condition, name, self._table.columns.get(name), event, column)
 
     def _compare_event(self, event: Event) -> str | None:
         if event.kind == self.kind == "publish" != self._event_kind and event.target == self.target:
@@ -167,14 +254,12 @@ class Expectation:
         mode = get_text(self.step, "on_conflict") or "fail"
         if event.mode != mode:
             yield f"Its `on_conflict` is {event.mode}, and {mode} in the model."
-        indexes = (self._table.key, *self._table.unique_indexes.values())
-        keys = [set(map(self._table_binding.get_column_name, item.columns)) for item in indexes]
-        if (columns := event.statement.conflict_columns) and columns not in keys:
+        if (columns := event.statement.conflict_columns) and columns not in self._list_keys():
             yield f"It handles a conflict on {format_names(sorted(columns))}, which is not the key."
-        yield from self._iter_literal_differences(event, "values", self._parse_columns("values"))
+        yield from self._iter_literal_differences(event, "values", self.parse_columns("values"))
 
     def _iter_condition_differences(self, event: Event) -> Iterator[str]:
-        condition = self._parser.parse_expression(get_text(self.step, "where") or "true")
+        condition = self._parse_condition()
         neutral = {*self.key_columns, *self._list_surrogate_keys()}
         expected = set(map(self._table_binding.get_column_name, list_members(condition, "row")))
         actual = event.statement.condition_columns - neutral
@@ -188,16 +273,10 @@ class Expectation:
             name for name in sorted(actual - expected) if not matches_any(name, ignored)
         ]:
             yield f"Its condition tests {format_names(further)}, and the model's does not."
-        is_conjunction = isinstance(condition, ast.BoolOp) and isinstance(condition.op, ast.And)
-        equalities = {}
-        for conjunct in getattr(condition, "values", []) if is_conjunction else [condition]:
-            match conjunct:
-                case ast.Compare(ast.Attribute(ast.Name("row"), column), [ast.Eq()], [value]):
-                    equalities[self._table_binding.get_column_name(column)] = value
-        yield from self._iter_literal_differences(event, "where", equalities)
+        yield from (text for is_certain, text in self._compare_tests(event) if is_certain)
 
     def _iter_assignment_differences(self, event: Event) -> Iterator[str]:
-        expected = self._parse_columns("set" if self._has_option("set") else "values")
+        expected = self.parse_columns("set" if self._has_option("set") else "values")
         operands = event.statement.assignments
         columns = (operands.keys() & self._list_modelled_columns()) - set(self.key_columns)
         if columns != set(expected):
@@ -221,17 +300,28 @@ class Expectation:
             if actual and literal and normalize_literal(actual) != literal:
                 yield f"Its `{clause}` has {actual} for {column}, and the model's has {literal}."
 
-    def _parse_columns(self, option: str) -> dict[str, ast.expr]:
+    def parse_columns(self, option: str) -> dict[str, ast.expr]:
         return {
             self._table_binding.get_column_name(name): self._parser.parse_expression(get_text(node))
             for name, node in get_mapping(self.step, option).items()
         }
 
+    def _parse_condition(self) -> ast.expr:
+        return self._parser.parse_expression(get_text(self.step, "where") or "true")
+
+    def _get_model_name(self, column: str) -> str:
+        names = self._table.list_column_names()
+        return next(name for name in names if self._table_binding.get_column_name(name) == column)
+
+    def _list_keys(self) -> list[set[str]]:
+        indexes = (self._table.key, *self._table.unique_indexes.values())
+        return [set(map(self._table_binding.get_column_name, item.columns)) for item in indexes]
+
     def _list_modelled_columns(self) -> set[str]:
         return set(map(self._table_binding.get_column_name, self._table.list_column_names()))
 
     def _list_surrogate_keys(self) -> set[str]:
-        generated = self._context.surrogate_keys.get(self._event_target, set())
+        generated = find_surrogate_keys(self._actual_table) if self._actual_table else set()
         return {self._table_binding.surrogate_key.lower(), *generated}
 
     def _has_option(self, name: str) -> bool:

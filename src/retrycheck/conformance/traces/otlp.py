@@ -20,6 +20,7 @@ from retrycheck.schema.locations import Location
 _GZIP_MAGIC = b"\x1f\x8b"
 _ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
 _LENGTH_BYTES = 4
+_CHUNK_BYTES = 1 << 16
 _OTHER_SIGNALS = {"resourceMetrics", "resourceLogs", "resourceProfiles"}
 
 
@@ -133,8 +134,7 @@ def _iter_requests(file: io.BufferedReader) -> Iterator[tuple[int, bytes]]:
     if start.startswith(_GZIP_MAGIC):
         lines = gzip.GzipFile(fileobj=file)
     elif start.startswith(_ZSTD_MAGIC):
-        reader: Any = zstandard.ZstdDecompressor().stream_reader(file, read_across_frames=True)
-        lines = io.BufferedReader(reader)
+        lines = _iter_lines(_iter_decompressed_chunks(iter(lambda: file.read(_CHUNK_BYTES), b"")))
     elif start[_LENGTH_BYTES:] == _ZSTD_MAGIC:
         lines = _iter_compressed_requests(file)
     elif (encoding := json.detect_encoding(start)).startswith("utf-16"):
@@ -151,4 +151,30 @@ def _iter_compressed_requests(file: io.BufferedReader) -> Iterator[bytes]:
     """With `compression`, the Collector's file exporter writes each request after its length."""
     while header := file.read(_LENGTH_BYTES):
         frame = file.read(int.from_bytes(header))
-        yield zstandard.ZstdDecompressor().decompressobj().decompress(frame) or frame
+        yield b"".join(_iter_decompressed_chunks(iter([frame or header])))
+
+
+def _iter_decompressed_chunks(chunks: Iterator[bytes]) -> Iterator[bytes]:
+    """The library's stream reader takes a truncated frame for the end of the file."""
+    decompressor = None
+    for chunk in chunks:
+        data = chunk
+        while data:
+            decompressor = decompressor or zstandard.ZstdDecompressor().decompressobj()
+            yield decompressor.decompress(data)
+            data, decompressor = (
+                (decompressor.unused_data, None) if decompressor.eof else (b"", decompressor)
+            )
+    if decompressor is not None:
+        raise EOFError("it ends inside a compressed frame")
+
+
+def _iter_lines(chunks: Iterator[bytes]) -> Iterator[bytes]:
+    parts = list[bytes]()
+    for chunk in chunks:
+        *ends, rest = chunk.split(b"\n")
+        for end in ends:
+            yield b"".join((*parts, end, b"\n"))
+            parts = []
+        parts.append(rest)
+    yield b"".join(parts)

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import msgspec
 
 from retrycheck.conformance.traces.events import Event
+from retrycheck.conformance.traces.operands import Operand
 from retrycheck.schema.locations import Location
 
 
@@ -26,9 +27,10 @@ class Entry(NamedTuple):
 
 
 class SpanRecord(msgspec.Struct, gc=False, eq=False):
-    """`keys` has the key of a call, a publish or a lock under "", and parameters by column.
+    """`keys` has the key of a call, a publish or a lock under "", and parameters by attribute.
 
-    A span `is_nested` if it is below that of a call, a publish or a lock.
+    A span `is_nested` if it is below that of a call, a publish or a lock. It `is_named` if its
+    attributes say that it is a step.
     """
 
     trace_id: str
@@ -44,6 +46,13 @@ class SpanRecord(msgspec.Struct, gc=False, eq=False):
     keys: dict[str, str] | None = None
     entry: Entry | None = None
     is_nested: bool = False
+    is_named: bool = False
+
+    def get_value(self, operand: Operand | None) -> str | None:
+        """Return the value of an operand of its statement, if that was recorded."""
+        if operand is None or operand.kind not in ("literal", "parameter", "constant"):
+            return None
+        return operand.text if operand.kind == "literal" else (self.keys or {}).get(operand.text)
 
 
 class Attempt(NamedTuple):

@@ -8,6 +8,7 @@ from retrycheck.conformance.traces.records import Attempt, SpanRecord
 
 _STATEMENT_KINDS = (*TABLE_KINDS, "lock", "transaction_lock")
 _WRITE_KINDS = ("insert", "update", "delete")
+_SETTING_KINDS = ("begin", "isolation", "session_isolation", "reset", "discard")
 _OVERLAP = Event("unknown", mode="work that has not ended when the next step starts")
 
 
@@ -41,7 +42,8 @@ def _iter_ordered_spans(spans: list[SpanRecord]) -> Iterator[tuple[SpanRecord, b
             and all(each.events[0].statement.kind for each in (running, span))
         )
         yield span, running is not None and span.start < running.end and not is_part
-        if _is_work(span) and not span.is_nested and (running is None or span.end > running.end):
+        is_awaited = _is_work(span) or span.events[0].kind.endswith("lock")
+        if is_awaited and not span.is_nested and (running is None or span.end > running.end):
             running = span
     yield from ((span, False) for span in acknowledgements)
 
@@ -61,6 +63,9 @@ class _Sequencer:
         # Both are keyed by connection.
         self._next_levels: dict[str, str] = {}
         self._session_levels: dict[str, str] = {}
+        # PostgreSQL discards the settings of a transaction that rolls back, also after an error.
+        self._committed_levels: dict[str, str] = {}
+        self._is_postgresql = self._is_aborted = False
         # The connection of each lock of the database that is held.
         self._lock_connections: list[str] = []
         self._transaction_lock_count = 0
@@ -78,6 +83,10 @@ class _Sequencer:
         is_inside = index is not None and _may_be_equal(connection, self._connection)
         if is_inside and index is not None and event.statement.kind in _STATEMENT_KINDS:
             event = _set_isolation(event, self.events[index].isolation)
+        if is_inside and event.is_error and event.statement.kind and kind != "commit":
+            self._is_aborted |= self._is_postgresql
+        if kind == "error" or (event.is_error and kind in _SETTING_KINDS):
+            return
         if kind in _WRITE_KINDS and not all(
             _may_be_equal(connection, each) for each in self._lock_connections
         ):
@@ -90,9 +99,15 @@ class _Sequencer:
             level = level or _get_level(self._session_levels, connection) or event.isolation
             self._begin_index, self._connection = len(self.events), connection
             self._next_levels.clear()
+            self._committed_levels = dict(self._session_levels)
+            self._is_postgresql, self._is_aborted = event.isolation == "read_committed", False
             self.append_event(Event("begin", isolation=level), span)
         elif kind == "session_isolation":
-            self._session_levels[connection] = event.mode
+            self._session_levels.update({connection: event.mode} if event.mode else {})
+        elif kind in ("reset", "discard"):
+            self._session_levels[connection] = ""
+            if kind == "discard" and self._lock_connections:
+                self.append_event(Event("unknown", mode="DISCARD ALL while a lock is held"), span)
         elif kind == "isolation":
             if is_inside and index is not None and event.mode:
                 self.events[index] = Event("begin", isolation=event.mode)
@@ -119,7 +134,10 @@ class _Sequencer:
         self.append_event(event, span)
 
     def _end_transaction(self, event: Event, span: SpanRecord) -> None:
-        self.append_event(Event(event.kind, is_error=event.is_error), span)
+        kind = "rollback" if self._is_aborted else event.kind
+        if self._is_postgresql and (kind == "rollback" or event.is_error):
+            self._session_levels = self._committed_levels
+        self.append_event(Event(kind, is_error=event.is_error), span)
         self._begin_index = None
         self._release_locks(span)
 
