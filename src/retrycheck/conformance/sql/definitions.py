@@ -61,6 +61,7 @@ class TableEditor:
         self._is_parent_only = is_parent_only
         self._catalog = catalog
         self._table = table
+        self._dropped_columns = set[str]()
         self._is_created = table in catalog.tables.values()
         # In PostgreSQL, these can be the names of columns.
         self._index_nouns = ("INDEX", "KEY", "FOREIGN KEY") if catalog.is_mysql else ()
@@ -205,6 +206,8 @@ class TableEditor:
     def _add_column(self, cursor: Cursor) -> None:
         if (name := cursor.get_token().text.lower()) in self._table.columns:
             raise StatementError(f"apart from case, {self._table.name} has a column {name}")
+        if name in self._dropped_columns:
+            raise StatementError(f"MySQL may keep the indexes of {name} for the new column")
         self._define_column(cursor)
 
     def _drop(self, cursor: Cursor) -> None:
@@ -218,6 +221,8 @@ class TableEditor:
         if noun not in ("", "COLUMN"):
             self.drop_constraint(name, _get_kinds(noun), is_optional)
         elif name in self._table.columns or not is_optional:
+            indexes = self._table.list_unique_indexes() if self._catalog.is_mysql else []
+            self._dropped_columns.update(name for index in indexes if name in index.columns)
             for table in self._list_tables_with_column(name):
                 table.drop_column(name, self._catalog.is_mysql)
 
