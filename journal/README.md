@@ -432,13 +432,13 @@ beside an entry holds its experiment or its losing design.
 - [Deleting a fact disproved a proof](bug-fact-removal-disproves.md)
 - [A contradicted fact, an unlisted fact and misleading advice](bug-facts-and-advice-of-flows.md)
 - [False alarms across operations](bug-false-alarms-across-operations.md)
+- [A first plan searched one cycle again for each field](bug-first-plan-searches-one-cycle-for-each-field.md)
 - [A full-width or invisible character turns a reference into a literal](bug-full-width-word-is-literal.md)
 - [Insert conflicts with own insert](bug-insert-conflicts-with-own-insert.md)
 - [A result never equalled a number](bug-int-result-never-equal.md)
 - [`bounds: {items: 3}` on a subscriber crashed the run](bug-items-of-one-operation.md)
 - [The combinations of guard resets were built before their length was tested](bug-joint-resets-cubic.md)
 - [Five faults between operations had no lint](bug-lints-miss-direct-forms.md)
-- [A log counted as complete although it lacked the rows of a restore](bug-log-counts-as-complete-after-a-restore.md)
 - [A rule proves a faulty design at `bounds: {inputs: 1}`](bug-low-bounds-weaken-a-rule.md)
 - [Lowerings disproved correct designs](bug-lowerings-disprove-correct-designs.md)
 - [Own conflicts, rejected jobs, lookups and null rows](bug-own-conflicts-and-null-rows.md)
@@ -642,6 +642,7 @@ beside an entry holds its experiment or its losing design.
 - [Zeros on a running leader reach the standbys](bug-leader-damage-spreads.md)
 - [A partly cut or very slow leader is not replaced](bug-leader-hides-its-key.md)
 - [A local cluster refused the repair that it asked for](bug-local-cluster-refused-its-repair.md)
+- [A log counted as complete although it lacked the rows of a restore](bug-log-counts-as-complete-after-a-restore.md)
 - [A lost replication message stopped checkpoints](bug-lost-replication-message.md)
 - [A malformed SQLite page stops the queue](bug-malformed-sqlite-stops-queue.md)
 - [The migration stopped the running servers](bug-migration-stopped-old-servers.md)

@@ -21,7 +21,8 @@ from retrycheck.analysis.preconditions import (
 from retrycheck.analysis.republished_fields import list_relay_targets
 from retrycheck.lints.analyses import OperationAnalyses
 from retrycheck.lints.call_cycles import list_transitive_callees
-from retrycheck.lints.return_paths import ANY_FIELD, SUMMARIZED, ReturnPaths, map_field_sources
+from retrycheck.lints.field_sources import ANY_FIELD, map_field_sources
+from retrycheck.lints.return_paths import SUMMARIZED, ReturnPaths
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     Binary,

@@ -23,6 +23,7 @@ from retrycheck.lints.fan_out import (
     select_common_targets,
     select_reached_targets,
 )
+from retrycheck.lints.field_sources import ANY_FIELD, map_field_sources
 from retrycheck.lints.relays import list_failure_sites
 from retrycheck.lints.repeated_jobs import list_subscribers
 from retrycheck.lints.repeated_work import (
@@ -40,7 +41,7 @@ from retrycheck.lints.repeated_work import (
     record_failures,
 )
 from retrycheck.lints.resends import iter_repeat_hazards
-from retrycheck.lints.return_paths import ANY_FIELD, list_leading_subscribers, map_field_sources
+from retrycheck.lints.return_paths import list_leading_subscribers
 from retrycheck.lints.version_guards import is_increment
 from retrycheck.lints.work_records import (
     RecordedWork,

@@ -51,6 +51,7 @@ from retrycheck.lints.fan_out import (
     select_common_targets,
     select_reached_targets,
 )
+from retrycheck.lints.field_sources import ANY_FIELD, map_field_sources
 from retrycheck.lints.payments import iter_provider_switches
 from retrycheck.lints.relays import get_outcomes
 from retrycheck.lints.repeated_jobs import list_subscribers
@@ -70,7 +71,7 @@ from retrycheck.lints.repeated_work import (
     record_failures,
     settle_repeat,
 )
-from retrycheck.lints.return_paths import ANY_FIELD, list_leading_subscribers, map_field_sources
+from retrycheck.lints.return_paths import list_leading_subscribers
 from retrycheck.lints.sent_inputs import (
     InputShape,
     describe_input,

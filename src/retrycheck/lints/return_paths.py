@@ -4,11 +4,11 @@ It follows the fields of channels, on summaries of their senders that all querie
 `chains.py` visits few operations of a large model, and an edit seldom changes what it has read.
 """
 
-import functools
 from collections import defaultdict
 from collections.abc import Mapping
 
 from retrycheck.analysis.footprints import Channel, Footprint
+from retrycheck.lints.field_sources import ANY_FIELD, get_origins, map_field_sources
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import Write
 from retrycheck.relations.index import Relations
@@ -20,8 +20,6 @@ from retrycheck.schema.requirements import get_service_name
 # They are taken to test nothing and to do any work, so a summary can only add hazards.
 SUMMARIZED = "(summarized)"
 MAX_LISTED_COUNT = 40
-# In place of a field, it follows every send, whatever its values.
-ANY_FIELD = ""
 
 _Fields = frozenset[str]
 
@@ -68,10 +66,6 @@ def _collect_write_key_fields(footprint: Footprint) -> _Fields:
     return frozenset(found)
 
 
-def _get_origins(upstream_operation: UpstreamOperation, field: str) -> tuple[str, ...]:
-    return upstream_operation.origins.get(field, ()) if field else (ANY_FIELD,)
-
-
 @derive_relation()
 def _map_upstream_operations(
     relations: Relations, name: str
@@ -98,39 +92,7 @@ def _group_receivers(
     return {None: dict(groups)}
 
 
-@derive_relation()
-def _summarize_senders(
-    relations: Relations, channel: Channel
-) -> Mapping[str, frozenset[tuple[Channel, str]]]:
-    """Map each field of `channel` to those that can decide it, of channels that have a sender."""
-    sources = defaultdict[str, set[tuple[Channel, str]]](set)
-    for upstream_operation in relations.upstream_operations.get(channel, ()):
-        if upstream_operation.input_channel in relations.upstream_operations:
-            for field in (ANY_FIELD, *upstream_operation.origins):
-                sources[field].update(
-                    (upstream_operation.input_channel, f)
-                    for f in _get_origins(upstream_operation, field)
-                )
-    return {field: frozenset(members) for field, members in sources.items()}
-
-
-@derive_relation(level=1)
-def map_field_sources(
-    relations: Relations, channel: Channel, field: str
-) -> Mapping[Channel, _Fields]:
-    """Map each channel to its fields that can decide `field` of `channel`, by one send or more."""
-    pending, visited = [(channel, field)], set[tuple[Channel, str]]()
-    get_summary = functools.cache(functools.partial(_summarize_senders, relations))
-    for current, name in pending:
-        pending += (added := get_summary(current).get(name, frozenset()) - visited)
-        visited |= added
-    sources = defaultdict[Channel, set[str]](set)
-    for current, name in visited:
-        sources[current].add(name)
-    return {current: frozenset(names) for current, names in sources.items()}
-
-
-@derive_relation(level=2)
+@derive_relation(level=3)
 def list_leading_subscribers(
     relations: Relations, topic: str, ends: frozenset[Channel]
 ) -> Mapping[None, set[str]]:
@@ -154,7 +116,7 @@ def _collect_key_sources(
     return set(fields if channel == end else ()).union(*sources)
 
 
-@derive_relation(level=2)
+@derive_relation(level=3)
 def _collect_path(
     relations: Relations, start: Channel, end: Channel, fields: _Fields
 ) -> Mapping[None, frozenset[str]]:
@@ -164,7 +126,7 @@ def _collect_path(
         for output, upstream_operations in _group_receivers(relations, channel)[None].items():
             names = _collect_key_sources(relations, output, end, fields)
             senders = [
-                f.operation for f in upstream_operations if any(_get_origins(f, n) for n in names)
+                f.operation for f in upstream_operations if any(get_origins(f, n) for n in names)
             ]
             members.update(senders)
             if len(members) > MAX_LISTED_COUNT:

@@ -92,6 +92,11 @@ class ModelIndex:
             changed["forwards"],
             lambda topic: frozenset(_join_values(parts.forwards, topic)) or None,
         )
+        upstream_operations = _update_values(
+            old.upstream_operations,
+            changed["upstream_operations"],
+            lambda channel: _join_values(parts.upstream_operations, channel) or None,
+        )
         self.relations: Relations = Relations(
             bounds={None: model.bounds},
             externals=model.externals,
@@ -119,10 +124,9 @@ class ModelIndex:
                 changed["subscriber_names"],
                 lambda topic: tuple(_join_values(parts.subscriber_names, topic)) or None,
             ),
-            upstream_operations=_update_values(
-                old.upstream_operations,
-                changed["upstream_operations"],
-                lambda channel: _join_values(parts.upstream_operations, channel) or None,
+            upstream_operations=upstream_operations,
+            fed_channels=_update_values(
+                old.fed_channels, [None], lambda _: frozenset(upstream_operations)
             ),
             forwarded_topics=forwarded_topics,
             forwarding_cycles=_update_cycles(old, forwarded_topics),

@@ -33,6 +33,7 @@ class Relations(NamedTuple):
     `identity_collisions` is by channel and `key_collisions` by topic, and neither has empty values.
     `shared_keys` is by external, and `compensating_services` by callee. `callees` has each
     operation that calls another. `calling_services` has, by external, those that send it a key.
+    `fed_channels` has the keys of `upstream_operations`.
     `forwarded_topics` has, by topic, the publishes of its subscribers that only inboxes guard.
     `forwarding_cycles` maps each topic on a cycle of those to its sorted component.
     `tested_words` has the services with each string literal that a step other than a send has.
@@ -59,6 +60,7 @@ class Relations(NamedTuple):
     subscribing_services: Mapping[str, Collection[str]]
     subscribers: Mapping[str, tuple[str, ...]]
     upstream_operations: Mapping[Channel, list[UpstreamOperation]]
+    fed_channels: Mapping[None, frozenset[Channel]]
     forwarded_topics: Mapping[str, frozenset[Republication]]
     forwarding_cycles: Mapping[str, tuple[str, ...]]
     relays: Mapping[tuple[str, bool], list[str]]

@@ -239,11 +239,13 @@ class DerivedRelations:
     ) -> _Entry:
         old = self._stale_entries.get(key)
         entry = _Entry(values, intern_subjects(reads, known := old.reads if old else ()))
-        for subject in () if entry.reads is known else entry.reads:
-            self._readers.setdefault(subject, set()).add(key)
         self._entries[key] = entry
         if self._new_entries is not None:
+            # Only the process that adopts the entry looks for its readers.
             self._new_entries.append((key, entry))
+        elif entry.reads is not known:
+            for subject in entry.reads:
+                self._readers.setdefault(subject, set()).add(key)
         return entry
 
 
