@@ -50,6 +50,7 @@ class Gate:
     async def run_base(self) -> None:
         self._base = self._loader.load(self._files, is_base=True)
         self._base_report = await self.run_model(self._base, is_base=True)
+        print(f"the base: {self._base_report.summary}")
 
     async def list_regressions(self, edit: Edit) -> list[Change]:
         loaded, base_report = self._loader.load(self._files | edit.changed_files), self._base_report
@@ -65,7 +66,12 @@ class Gate:
 
 async def measure_gate(arguments: argparse.Namespace) -> None:
     company = generate_company(
-        arguments.seed, arguments.scale, wide_share=arguments.wide_share, has_flows=True
+        arguments.seed,
+        arguments.scale,
+        wide_share=arguments.wide_share,
+        has_flows=True,
+        has_all_facts=arguments.correct_base,
+        has_bugs=not arguments.correct_base,
     )
     gate, outcomes = Gate(company, arguments.seconds), Counter[str]()
     await gate.run_base()
@@ -103,6 +109,7 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=0.25)
     parser.add_argument("--wide-share", type=float, default=0.1)
     parser.add_argument("--edits", type=int, default=200)
+    parser.add_argument("--correct-base", action="store_true", help="no bug, and every fact")
     parser.add_argument("--seconds", type=float, default=120, help="the budget of each check")
     asyncio.run(measure_gate(parser.parse_args()))
 

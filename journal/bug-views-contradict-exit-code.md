@@ -5,5 +5,6 @@
   The page of a flow's proof had the bounds of one service, and that of a lint no step. A link to an accepted finding opened a disproven one, a step of the old release had the edit's path, and Left and Right did nothing after Enter.
 - **Cause.** Each view had its own subset of what the command knows. The status checked a head again under one idempotency key a day.
 - **Fix.** The page takes `allow_weakened` from its address, and treats another base as the command does. The listing needs a review for an invalid base. An unfinished head is checked again after each long run, and once an hour. The rest are repairs of the scripts.
-- **Left.** The listing cannot know that a job passed `--allow-weakened`, so it shows such a run as failed.
+- **Later.** The listing showed a run as failed although its job had passed `--allow-weakened`. A label from `submit` would not reach the documented jobs, which give that option to `report`, so the listing now says `weakened` if nothing else fails.
+  With an invalid base, JUnit, SARIF and JSON had no failure beside exit code 3, as an independent test of the gate found: they now have an item for it. A violated `final_state` of a table names the table's line.
 - **Tests.** tests/service/test_views_agree.py, and tests/report/test_web_details.py, in Chromium.

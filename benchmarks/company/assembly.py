@@ -1,5 +1,6 @@
 """Assembles a whole company from topics, services and seeded bugs."""
 
+import dataclasses
 import itertools
 import math
 import random
@@ -157,9 +158,17 @@ def generate_company(seed: int, scale: float = 1, **options: Any) -> Company:
     if catalog.options.is_tangled:
         seed_blocking_bugs(topics[:MANAGED_TOPIC_COUNT], services, rng)
     for service in services:
+        if not catalog.options.has_bugs:
+            _remove_bugs(service)
         files.update(render_service_files(service))
         seeded_bugs.update(get_seeded_bugs(service))
     return Company(topics, wide_topics, services, catalog, files, seeded_bugs)
+
+
+def _remove_bugs(service: Service) -> None:
+    for item in (*service.handlers, *service.wide_aggregates, *service.saga_roles):
+        item.bug = None
+    service.patterns = [dataclasses.replace(item, has_bug=False) for item in service.patterns]
 
 
 def get_seeded_bugs(service: Service) -> dict[str, str]:

@@ -42,6 +42,7 @@ class CompanyOptions:
 
     wide_share: float = 0.1
     has_all_facts: bool = False
+    has_bugs: bool = True
     is_legacy: bool = False
     is_tangled: bool = False
     has_flows: bool = False

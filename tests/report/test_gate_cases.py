@@ -170,6 +170,25 @@ def test_invalid_base_hides_no_opt_out(cluster, tmp_path, command):
         assert ("without a valid base" in result.stderr) == (name != "empty")
 
 
+@pytest.mark.parametrize(
+    ("format_name", "expected_text"),
+    [
+        ("junit", 'failures="1"'),
+        ("sarif", '"ruleId": "weakened"'),
+        ("github", "title=the model is weakened"),
+        ("json", '"is_regression":true'),
+    ],
+)
+def test_each_format_fails_for_an_invalid_base(tmp_path, format_name, expected_text):
+    edit_path = CASE_DIRECTORIES[0].with_name("requirement_opted_out") / "edit.yaml"
+    (base_path := tmp_path / "base.yaml").write_text("service: {}")
+    arguments = "check", edit_path, "--base", base_path, "--jobs=1", "--format", format_name
+    for options, expected_code in (([], 3), (["--allow-weakened"], 0)):
+        result = run_command(*arguments, *options)
+        has_failure = expected_text.replace(" ", "") in result.stdout.replace(" ", "")
+        assert (result.returncode, has_failure) == (expected_code, expected_code == 3)
+
+
 def test_invalid_base_hides_no_stronger_declaration(tmp_path):
     text = (BUG_DIRECTORY / "gate/rename_hides_moved_work/atomic_operation_base.yaml").read_text()
     (tmp_path / "base.yaml").write_text(text.replace("by_key", "none") + "service: {}")

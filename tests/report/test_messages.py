@@ -75,3 +75,16 @@ def test_audit_refutes_a_proof_whose_dependency_fails(tmp_path):
     result = run_command("audit", tmp_path / "report.json", model_path, "--jobs=1")
     assert result.returncode == 1
     assert f"refuted   {blocked['id']}: with its dependencies it is unknown" in result.stdout
+
+
+def test_violated_final_state_names_the_line_of_its_table(tmp_path):
+    (path := tmp_path / "model.yaml").write_text("""services:
+  billing:
+    tables:
+      rows: {key: id, columns: {is_done: bool}, initial: absent, final_state: row.is_done}
+    operations:
+      open:
+        request: {fields: {id: string}, identity: id}
+        steps: {insert: rows, key: input.id, values: {is_done: false}, on_conflict: ignore}
+""")
+    assert "= table: model.yaml:4:7" in run_command("check", path.name, cwd=tmp_path).stdout

@@ -53,6 +53,10 @@ def test_printed_address_shows_an_allowed_weakening_as_no_regression(service, pa
     assert (result.returncode, "No regression" in result.stdout) == (0, True)
     page.goto(re.search(r"http://\S+", result.stderr)[0])
     expect(page.locator("#title")).to_contain_text("No regression")
+    arguments = "runs", "--project", company.name, "--component", "mail"
+    wait_until(lambda: " weakened " in company.run_command("mail", *arguments).stdout)
+    open_project_page(page, company)
+    expect(page.locator("tr", has_text="submission of mail")).to_contain_text("weakened")
 
 
 def test_links_of_the_status_page_lead_to_the_accepted_finding_and_name_what_is_pending(

@@ -52,7 +52,7 @@ def _format_row(run: RunStatus) -> tuple[str, ...]:
     return (
         run.id,
         "cancelled" if run.is_cancelled else run.state,
-        describe_gate(run.gate) if run.gate else "-",
+        describe_gate(run.gate, run.is_weakened) if run.gate else "-",
         format_time(run.submitted_at),
         run.submitter,
         f"{component} (published)" if run.is_publication else component,

@@ -223,6 +223,7 @@ class RunStatus(msgspec.Struct, frozen=True, omit_defaults=True):
       submission
     - `pending_components`: those with a publication that the head lacked when the run was submitted
     - `gate`: the outcome against `base`. It is set only in a listing that asks for it
+    - `is_weakened`: `gate` is `unknown` only for weakenings, so `--allow-weakened` passes the run
     """
 
     id: str
@@ -243,6 +244,7 @@ class RunStatus(msgspec.Struct, frozen=True, omit_defaults=True):
     pending_components: list[str] = []
     has_policy: bool = False
     gate: Outcome | None = None
+    is_weakened: bool = False
 
     @property
     def has_ended(self) -> bool:
@@ -254,7 +256,10 @@ class RunStatus(msgspec.Struct, frozen=True, omit_defaults=True):
         return "invalid_model" if self.state == "invalid" else "run_failed"
 
 
-def describe_gate(outcome: Outcome) -> str:
+def describe_gate(outcome: Outcome, is_weakened: bool) -> str:
+    """The service does not know whether a job has allowed the weakenings of its run."""
+    if is_weakened:
+        return "weakened"
     return {"proven": "passed", "incomplete": "incomplete"}.get(outcome, f"failed: {outcome}")
 
 

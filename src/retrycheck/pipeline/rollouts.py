@@ -37,6 +37,8 @@ async def check_rollout(
     if base_report is not None and not base_report.is_complete:
         base_report = None
     rollout = await _search_both_releases(run_model, base, report, base_report, check)
+    if check.is_equivalent and rollout is None:
+        return Rollout(base.model.content_hash, (), is_equivalent=True)
     aligned_base, aligned_edit = check.aligned
     if aligned_base is base and aligned_edit is edit:
         return rollout

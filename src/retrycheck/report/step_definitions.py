@@ -6,7 +6,7 @@ too, so a comparison also requires each of these digests of the base.
 
 from collections.abc import Collection, Iterator, Mapping
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.footprints import is_send
@@ -202,7 +202,8 @@ class DefinitionFinder:
         for each in (step, *self._flow.list_dependencies(step)):
             if external := self._externals.get(getattr(each, "target", "")):
                 reference = get_declaration_key(self._service, each), ""
-                yield NamedDigest(compute_short_digest(external), (reference,))
+                digest = compute_short_digest(replace(external, renamed_from=None))
+                yield NamedDigest(digest, (reference,))
         for name in tables:
             table, reference = self._tables[name], (f"table {self._service}.{name}", "")
             values = sorted(map(repr, table.initial_values.values()))

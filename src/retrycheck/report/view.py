@@ -7,7 +7,7 @@ from functools import cached_property
 import msgspec
 
 from retrycheck.model.intent import ONCE_PER_STEP
-from retrycheck.report.comparison.compare import compare_reports
+from retrycheck.report.comparison.compare import MODEL_ID, compare_reports
 from retrycheck.report.comparison.policy import compare_under_policy
 from retrycheck.report.comparison.rollouts import get_rollout
 from retrycheck.report.comparison.weakening import is_mark_applicable
@@ -32,14 +32,16 @@ from retrycheck.report.reading import (
     check_selection,
     get_operation_name,
 )
-from retrycheck.report.settings import Outcome, ViewSettings
+from retrycheck.report.settings import INVALID_BASE_NOTICE, Outcome, ViewSettings
 from retrycheck.schema.changes import CHANGE_KINDS, Change, Comparison
 from retrycheck.schema.findings import RootCause
 from retrycheck.schema.intent import get_effect_key
+from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport, Rollout
 from retrycheck.schema.summaries import Mark, OperationSummary
 
 _VERDICT_CHANGE_KINDS = ("worse", "new", "better", "incomplete")
+_PENDING_CAUSE = "its proofs can rest on the outdated files of a pending component"
 _OLD_BASE_NOTICE = "The base is the report of an earlier release, and lists no findings"
 
 
@@ -105,7 +107,7 @@ class ReportView(msgspec.Struct, dict=True):
     def is_failure(self, item: Item) -> bool:
         """Return whether `item` makes the exit code differ from 0."""
         if self.comparison is None:
-            return item.label in FAILING_VERDICTS
+            return item.label in FAILING_VERDICTS or item in self._review_items
         change = item.change
         return change is not None and (change.is_regression or change.kind == "incomplete")
 
@@ -147,6 +149,9 @@ class ReportView(msgspec.Struct, dict=True):
     def encode_json(self) -> Iterator[bytes]:
         """Return the bytes of the report, and with a base its `rollout` and its `comparison`."""
         blocks = self.report.iter_content()
+        if self.comparison is None and self.settings.has_invalid_base:
+            changes = [item.change for item in self._review_items]
+            return append_members(blocks, msgspec.json.encode({"invalid_base": changes}))
         return append_members(blocks, self.encode_comparison()) if self.comparison else blocks
 
     def encode_comparison(self) -> bytes:
@@ -164,7 +169,16 @@ class ReportView(msgspec.Struct, dict=True):
         others += map(create_unreachable_item, self.report.unreachable_steps)
         counts = {get_operation_name(c.goal): c.blocked_count for c in reversed(self.root_causes)}
         others.sort(key=lambda i: (*get_sort_key(i), -counts.get(get_operation_name(i.id), 0)))
-        return [item for item in self._changed_items if item.change] + others
+        return [item for item in self._changed_items if item.change] + others + self._review_items
+
+    @cached_property
+    def _review_items(self) -> list[Item]:
+        """The item that fails a report without a comparison, even if all of it is proven."""
+        if self.comparison is not None or not self.settings.needs_review:
+            return []
+        cause = INVALID_BASE_NOTICE if self.settings.has_invalid_base else _PENDING_CAUSE
+        change = Change(MODEL_ID, "weakened", True, None, None, (cause,), Location("", 1, 1))
+        return [create_change_item(change)]
 
     def _list_change_items(self, change: Change) -> list[Item]:
         if change.kind in _VERDICT_CHANGE_KINDS and change.verdict is not None:

@@ -11,6 +11,7 @@ from retrycheck.rollout.advice import ADVICE
 from retrycheck.rollout.assembly import ModelAssembler
 from retrycheck.rollout.attribution import Attributor, KnownIssues
 from retrycheck.rollout.confirmation import Confirmer
+from retrycheck.rollout.equivalence import is_equivalent_edit
 from retrycheck.rollout.hazards import Hazard
 from retrycheck.rollout.intent_issues import iter_intent_issues
 from retrycheck.rollout.interfaces import Interfaces
@@ -52,7 +53,8 @@ def _raise_recursion_limit() -> Iterator[None]:
 class RolloutCheck:
     """`mixed` is the model of both releases, or `None` if no operation needs a search.
 
-    `aligned` has the base and the edit, with the same layouts of derived values.
+    `aligned` has the base and the edit, with the same layouts of derived values. The edit
+    `is_equivalent` if it only renames, respells, and adds fields that nothing reads.
     """
 
     @_raise_recursion_limit()
@@ -75,6 +77,7 @@ class RolloutCheck:
         self._hazards = [hazard for hazard in hazards if self._is_selected(hazard.operation)]
         self._further_calls = tuple(self._iter_further_calls())
         self._weakenings = tuple(dict.fromkeys(self._iter_weakenings()))
+        self.is_equivalent = is_equivalent_edit(releases)
         self._decode_obligation = create_decoder()
         self.mixed: LoadedModel | None = None
         if self._lowered:

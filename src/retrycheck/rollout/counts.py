@@ -1,19 +1,22 @@
 """Gives the merged steps of two releases the `counts` of the steps that they stand for."""
 
+from collections import Counter
 from collections.abc import Mapping
 
 from msgspec.structs import replace
 
 from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import Expression, InputField, iter_nodes
+from retrycheck.model.expressions import Binding, Expression, InputField, iter_nodes
 from retrycheck.model.intent import NO_COUNTS, Count, EffectKey, Intent, OperationCounts
-from retrycheck.model.rewriting import map_count_expressions, map_operands
-from retrycheck.model.steps import Call, Publish, Write, iter_count_expressions, iter_steps
+from retrycheck.model.rewriting import map_count_expressions, map_operands, replace_operands
+from retrycheck.model.steps import Call, Let, Publish, Write, iter_count_expressions, iter_steps
 from retrycheck.rollout.merging import MergedSteps
 from retrycheck.rollout.operations import (
+    ConvertOperand,
     collect_defined_bindings,
     find_operation,
     get_used_binding,
+    normalize_operation,
     rename_binding,
 )
 from retrycheck.rollout.releases import Releases
@@ -27,7 +30,11 @@ def merge_counts(operation: Operation, merged: MergedSteps, releases: Releases) 
     """
     name, service = operation.name, releases.new.services.get(get_service_name(operation.name))
     new = service.counts.get(name, NO_COUNTS) if service else NO_COUNTS
-    old = _rename_operands(_get_base_counts(releases, name), merged, releases.field_names.get(name))
+    old = _rename_fields(get_base_counts(releases, name), releases.field_names.get(name, {}))
+    old = resolve_removed_bindings(old, find_operation(releases.old, name))
+    new = resolve_removed_bindings(new, find_operation(releases.new, name))
+    names = {old_name: binding for binding, old_name in merged.old_bindings.items()}
+    old = _map_operands(old, lambda operand: rename_binding(operand, names))
     own = new if find_operation(releases.new, name) else old
     counts, keys = [count for count in own.counts if count.index is None], list[EffectKey]()
     for step in iter_steps(operation.steps):
@@ -57,23 +64,36 @@ def merge_counts(operation: Operation, merged: MergedSteps, releases: Releases) 
     )
 
 
-def _get_base_counts(releases: Releases, name: str) -> OperationCounts:
+def get_base_counts(releases: Releases, name: str) -> OperationCounts:
     base_name = releases.base_names.get(name, name)
     service = releases.base.services.get(get_service_name(base_name))
     return service.counts.get(base_name, NO_COUNTS) if service else NO_COUNTS
 
 
-def _rename_operands(
-    counts: OperationCounts, merged: MergedSteps, field_names: Mapping[str, str] | None
+def resolve_removed_bindings(
+    counts: OperationCounts, operation: Operation | None
 ) -> OperationCounts:
-    binding_names = {old_name: name for name, old_name in merged.old_bindings.items()}
+    """Replace each binding of one `let` that the normal form of `operation` lacks by its value."""
+    if operation is None or counts == NO_COUNTS:
+        return counts
+    kept = collect_defined_bindings(normalize_operation(operation).steps)
+    lets = (step for step in iter_steps(operation.steps) if isinstance(step, Let))
+    definitions = [pair for step in lets for pair in step.bindings if pair[0] not in kept]
+    definition_counts = Counter(name for name, _ in definitions)
+    values: dict[Expression, Expression] = {}
+    for name, value in definitions:
+        if definition_counts[name] == 1:
+            values[Binding(name)] = replace_operands(value, values)
+    return _map_operands(counts, lambda operand: values.get(operand, operand))
 
-    def rename_operand(operand: Expression) -> Expression:
-        if isinstance(operand, InputField):
-            return InputField((field_names or {}).get(operand.name, operand.name))
-        return rename_binding(operand, binding_names)
 
-    return map_count_expressions(counts, lambda _, value: map_operands(value, rename_operand))
+def _rename_fields(counts: OperationCounts, names: Mapping[str, str]) -> OperationCounts:
+    fields: dict[Expression, Expression] = {InputField(a): InputField(b) for a, b in names.items()}
+    return _map_operands(counts, lambda operand: fields.get(operand, operand))
+
+
+def _map_operands(counts: OperationCounts, convert: ConvertOperand) -> OperationCounts:
+    return map_count_expressions(counts, lambda _, value: map_operands(value, convert))
 
 
 def _has_counter(intent: Intent, count: Count) -> bool:

@@ -21,6 +21,7 @@ from retrycheck.rollout.operations import (
 )
 from retrycheck.rollout.renames import Names, RenamedBase, rename_columns_in, rename_input_fields
 from retrycheck.rollout.routes import Routes, Send, get_channel_of, iter_sends
+from retrycheck.rollout.spellings import match_spellings
 from retrycheck.schema.facts import FactValue, KeyFields
 from retrycheck.schema.requirements import get_service_name
 
@@ -52,10 +53,14 @@ class Releases:
 
     @cached_property
     def changed_operations(self) -> dict[str, tuple[Operation | None, Operation | None]]:
-        """The two forms of each operation that is added, removed or edited."""
+        """The two forms of each operation that is added, removed or more than respelled."""
         old, new = (_map_operations(model, self.service_names) for model in (self.old, self.new))
         pairs = {name: (old.get(name), new.get(name)) for name in sorted({*old, *new})}
-        return {name: pair for name, pair in pairs.items() if not _has_same_code(*pair)}
+        return {
+            name: (a, b)
+            for name, (a, b) in pairs.items()
+            if not (_has_same_code(a, b) or (a and b and match_spellings(a, b)))
+        }
 
     @cached_property
     def extended_sends(self) -> dict[str, list[tuple[Send, Send]]]:
@@ -103,7 +108,8 @@ def pair_releases(base: Model, edit: Model) -> Releases:
     names = [n for n, s in edit.services.items() if _get_digest(base, n) != s.digest]
     names += [name for name in base.services if name not in edit.services]
     renamed = RenamedBase(base, names)
-    renamed.rename_externals(_map_declared_renames(base.externals, edit.externals))
+    declared = _map_declared_renames(base.externals, edit.externals)
+    renamed.rename_externals(declared or _map_keyless_rename(base.externals, edit.externals))
     for old_name, name in _pair_services(renamed.services, edit, base):
         renamed.rename_service(old_name, name)
     for name in [name for name in renamed.services if name in edit.services]:
@@ -149,6 +155,13 @@ def _map_declared_renames(
     """`renamed_from` has no effect once the base has the new name, or while the edit has both."""
     sources = ((item.renamed_from or "", name) for name, item in new.items() if name not in old)
     return {source: name for source, name in sources if source in old and source not in new}
+
+
+def _map_keyless_rename(old: Mapping[str, External], new: Mapping[str, External]) -> dict[str, str]:
+    """An external that deduplicates nothing has no state that a new name could lose."""
+    removed, added = old.keys() - new.keys(), new.keys() - old.keys()
+    pairs = zip(removed, added, strict=True) if len(removed) == len(added) == 1 else ()
+    return {a: b for a, b in pairs if old[a] == new[b] and old[a].idempotency == "none"}
 
 
 def _describe_shape(operation: Operation) -> list[type]:

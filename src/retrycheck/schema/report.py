@@ -165,6 +165,7 @@ class Rollout(Record, frozen=True):
     has made no other obligation worse, nor changed an unfinished check on which one depends.
     `undecided_operations` have an edited step that the finding of an unfinished check could hide.
     `relowered_ids` seem to be weakened only because the edit changes the parts of a derived value.
+    An edit that `is_equivalent` only renames, respells and adds unread fields: it weakens nothing.
     """
 
     base_model_hash: str
@@ -176,6 +177,7 @@ class Rollout(Record, frozen=True):
     affected_ids: tuple[str, ...] | None = None
     undecided_operations: tuple[str, ...] = ()
     relowered_ids: tuple[str, ...] = ()
+    is_equivalent: bool = False
 
 
 class Report(Record, frozen=True):

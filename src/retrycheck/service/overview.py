@@ -9,6 +9,7 @@ import math
 import time
 from collections.abc import Iterator, Sequence
 from http import HTTPStatus
+from typing import NamedTuple
 
 import msgspec
 from cachetools import LRUCache
@@ -44,6 +45,13 @@ _REFRESH_WAIT_SECONDS = 2.0
 _VERDICTS = ("disproven", "unknown", "accepted", "proven")
 
 
+class _GateResult(NamedTuple):
+    """The members of `RunStatus` with these names."""
+
+    gate: Outcome
+    is_weakened: bool
+
+
 class Overview(Collector):
     def __init__(
         self,
@@ -56,7 +64,7 @@ class Overview(Collector):
         self._coordinator, self._database, self._gate = coordinator, database, gate
         self._submissions, self._pending_names = submissions, pending_names
         self._summaries = LRUCache[str, HeadSummary](_CACHED_SUMMARY_COUNT)
-        self._outcomes = LRUCache[tuple[str, object], Outcome](_CACHED_OUTCOME_COUNT)
+        self._outcomes = LRUCache[tuple[str, object], _GateResult](_CACHED_OUTCOME_COUNT)
         self._exported: dict[str, ProjectSummary] = {}
         self._refresh: asyncio.Task[None] | None = None
         self._refresh_time = -math.inf
@@ -90,11 +98,11 @@ class Overview(Collector):
         """Set `gate` in the runs with a base, as far as the time for one listing allows."""
         end_time, listed = time.monotonic() + _LISTING_SECONDS, []
         for status in runs:
-            outcome = None
+            result = None
             if status.state == "finished" and status.base is not None:
                 with contextlib.suppress(RequestError, StoreError):
-                    outcome = await self._find_outcome(status, end_time)
-            listed.append(msgspec.structs.replace(status, gate=outcome))
+                    result = await self._find_outcome(status, end_time)
+            listed.append(msgspec.structs.replace(status, **result._asdict()) if result else status)
         return listed
 
     async def refresh_metrics(self) -> None:
@@ -169,18 +177,20 @@ class Overview(Collector):
         run = self._submissions.create_run(sender, RunRequest(), VerifiedFiles(manifest))
         return (await self._coordinator.submit_run(run._replace(predecessor_id=run_id))).status.id
 
-    async def _find_outcome(self, status: RunStatus, end_time: float) -> Outcome | None:
+    async def _find_outcome(self, status: RunStatus, end_time: float) -> _GateResult | None:
         run = await self._gate.wait_for_run(status.id, end_time)
         policy = await self._gate.read_policy(run)
         key = status.id, policy and policy.approvals
         if key not in self._outcomes and (seconds := end_time - time.monotonic()) > 0:
             pending = await self._pending_names.read_names(run)
             pending.pop(status.component or "", None)
-            outcome = (await self._gate.judge_run(status.id, pending, seconds)).outcome
+            judgement = await self._gate.judge_run(status.id, pending, seconds)
             base = await self._coordinator.watcher.find_run(str(status.base), timeout_seconds=0)
             # An invalid base can hide any weakening.
-            needs_review = outcome == "proven" and base.status.state == "invalid"
-            self._outcomes[key] = "unknown" if needs_review else outcome
+            if judgement.outcome == "proven" and base.status.state == "invalid":
+                self._outcomes[key] = _GateResult("unknown", policy is None)
+            else:
+                self._outcomes[key] = _GateResult(judgement.outcome, judgement.is_weakened)
         return self._outcomes.get(key)
 
 

@@ -4,6 +4,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 
 import msgspec
 
+from retrycheck.report.comparison.pending import PENDING_PHRASE
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.reading import LazyReport, get_operation_name
 from retrycheck.schema.changes import Change
@@ -26,6 +27,24 @@ def get_rollout(report: LazyReport, base_model_hash: str) -> Rollout | None:
     """Return the `rollout` of `report`, unless that is against another base."""
     rollout = report.rollout
     return rollout if rollout and rollout.base_model_hash in (base_model_hash, "") else None
+
+
+def remove_apparent_regressions(
+    changes: Iterable[Change], rollout: Rollout | None
+) -> Iterator[Change]:
+    """Omit what the reports show, but the comparison of the models has refuted.
+
+    That comparison knows no pending component. A verdict that falls always counts.
+    """
+    relowered_ids = set(rollout.relowered_ids if rollout else ())
+    is_equivalent = rollout is not None and rollout.is_equivalent
+    for change in changes:
+        is_still_failing = change.kind == "worse" and change.base_verdict == change.verdict
+        if change.kind == "weakened" and (is_equivalent or change.id in relowered_ids):
+            if causes := tuple(cause for cause in change.causes if PENDING_PHRASE in cause):
+                yield msgspec.structs.replace(change, causes=causes)
+        elif not (is_equivalent and is_still_failing):
+            yield change
 
 
 def iter_rollout_changes(base: LazyReport, report: LazyReport) -> Iterator[Change]:

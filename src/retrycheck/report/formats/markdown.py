@@ -46,8 +46,6 @@ def render_report(view: ReportView) -> bytes:
     failures = [item for item in items if view.is_failure(item)]
     title, *subtitles = view.list_summary_lines()
     icon = _ICONS.get(failures[0].label if failures else "proven", _WARNING_ICON)
-    if not failures and view.comparison is None and settings.needs_review:
-        icon = _WARNING_ICON
     blocks = [f"## {icon} retrycheck: {title}", *subtitles]
     notices = (f"> {_WARNING_ICON} {_format_prose(notice)}" for notice in settings.notices)
     blocks += _limit_blocks(notices, _NOTES_BYTES)

@@ -17,8 +17,10 @@ from retrycheck.schema.changes import Change, FactChange
 from retrycheck.schema.facts import Fact, format_fact_path
 from retrycheck.schema.findings import BlockerReport, FindingReport, MissingFact, RootCause
 from retrycheck.schema.goals import StepReference
+from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.traces import Segment
 from retrycheck.slices.violations import VIOLATION_KINDS
 
@@ -238,6 +240,9 @@ def _iter_finding_notes(view: ReportView, item: Item, finding: FindingReport) ->
     if (question := finding.question) is not None:
         yield Note("help", question.advice, question.yaml_lines)
         return
+    if finding.kind == "unfinished-row" and not is_intent_id(item.id):
+        table = view.report.get_declaration(f"table {get_service_name(item.id)}.{finding.target}")
+        yield from [Note("table", view.settings.format_location(table.location))] if table else ()
     yield from _iter_fact_notes(finding.missing_facts)
     needs_repair = not finding.missing_facts or any(f.ignored_by for f in finding.missing_facts)
     if needs_repair and (kind := VIOLATION_KINDS.get(item.code)) is not None:

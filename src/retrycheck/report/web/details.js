@@ -4,6 +4,7 @@ const MAX_LINK_COUNT = 30;
 const NOTE_HEADINGS = {
   accepted: "Accepted",
   step: "The step",
+  table: "The table with the final state",
   edit: "If the design is intended",
   blocker: "The check that blocks it",
   why: "Why this is a violation",

@@ -158,7 +158,7 @@ def _format_run(run: RunStatus, is_held: bool) -> tuple[str, ...]:
     return (
         _format_run_link(run.id),
         _format_badge(_STATE_TONES.get(run.state, "unknown"), state),
-        _format_badge(run.gate, describe_gate(run.gate)) if run.gate else "",
+        _format_badge(run.gate, describe_gate(run.gate, run.is_weakened)) if run.gate else "",
         f"{kind} {escape(run.component)}" if run.component else "the head",
         escape(run.submitter),
         _format_time(run.submitted_at),

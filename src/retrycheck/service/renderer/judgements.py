@@ -9,17 +9,19 @@ from retrycheck.report.comparison.policy import Regression, compare_under_policy
 from retrycheck.report.reading import InvalidReportError
 from retrycheck.report.settings import Outcome, ViewSettings
 from retrycheck.report.view import ReportView, create_empty_report, format_comparison_summary
+from retrycheck.schema.changes import WEAKENING_KINDS
 from retrycheck.service.renderer.messages import JudgeRun, Rendering
 from retrycheck.service.renderer.reports import open_stored_reports
 from retrycheck.service.report_cache import Page
 
 
 class Judgement(msgspec.Struct):
-    """`regressions` is empty without a policy."""
+    """`regressions` is empty without a policy. With `is_weakened`, `--allow-weakened` passes."""
 
     outcome: Outcome
     summary: str
     regressions: list[Regression]
+    is_weakened: bool = False
 
 
 def judge_run(call: JudgeRun, pages: Sequence[Page], base_pages: Sequence[Page]) -> Rendering:
@@ -43,4 +45,9 @@ def _build_judgement(
     else:
         comparison, regressions = compare_under_policy(base, report, call.policy, settings)
     outcome = ReportView(report, comparison, settings).outcome
-    return Judgement(outcome, format_comparison_summary(comparison), regressions)
+    is_weakened = (
+        outcome == "unknown"
+        and all(item.is_approved for item in regressions)
+        and all(change.kind in WEAKENING_KINDS for change in comparison.regressions)
+    )
+    return Judgement(outcome, format_comparison_summary(comparison), regressions, is_weakened)

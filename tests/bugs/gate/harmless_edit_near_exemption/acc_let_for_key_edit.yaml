@@ -1,5 +1,4 @@
 # expect exit: 0
-# expected failure: A key from a `let` counts as another key.
 topics:
   orders: {fields: {id: string, customer: string, amount: int, kind: [card, invoice]}, identity: id}
   paid: {fields: {id: string, amount: int}, identity: id}

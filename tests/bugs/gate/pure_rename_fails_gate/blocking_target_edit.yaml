@@ -1,5 +1,4 @@
 # expect exit: 0
-# expected failure: A blocker with findings has no digest, so a rename of its check is not recognized.
 topics:
   export_jobs: {fields: {export_id: string}, identity: export_id}
 externals:
