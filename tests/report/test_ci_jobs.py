@@ -39,6 +39,10 @@ PROJECT_JOBS = {
 }
 APPROVAL = {"ALLOW_WEAKENED": "yes", "CI_MERGE_REQUEST_LABELS": "bug,allow-weakened::abc"}
 INVALID_MODEL = {"service": {}}
+BASE_SCRIPTS = {name: job[0] for name, job in REPOSITORY_JOBS.items()} | {"local": LOCAL_SCRIPT}
+# With this variable, git treats a repository like that of another user.
+OTHER_OWNER = "export GIT_TEST_ASSUME_DIFFERENT_OWNER=1 GIT_CONFIG_GLOBAL= GIT_CONFIG_NOSYSTEM=1"
+COMMIT_ALL = "git add --all && git commit -q --no-gpg-sign -m Edit"
 # Keeps the comments of pull request 7 in a file, and lists them in pages of one.
 GH_PROGRAM = """
 import argparse, json, pathlib
@@ -284,11 +288,7 @@ def test_gitlab_label_approves_only_its_commit(repository, jobs):
         repository.check_job(jobs["gitlab"], expected_code, "", **APPROVAL, **variables)
 
 
-@pytest.mark.parametrize(
-    "script",
-    [*(job[0] for job in REPOSITORY_JOBS.values()), LOCAL_SCRIPT],
-    ids=["github", "gitlab", "local"],
-)
+@pytest.mark.parametrize("script", BASE_SCRIPTS.values(), ids=BASE_SCRIPTS)
 def test_base_has_the_models_of_its_submodules(repository, cluster, tmp_path, script):
     variables = {"GIT_ALLOW_PROTOCOL": "file"}
     shared = Repository(tmp_path / "shared", cluster)
@@ -357,13 +357,81 @@ def test_job_without_a_service(repository):
     assert (result.returncode, result.stdout.count("::error file=models/a.yaml")) == (1, 1)
 
 
-@pytest.mark.parametrize(
-    "script",
-    [*(job[0] for job in REPOSITORY_JOBS.values()), LOCAL_SCRIPT],
-    ids=["github", "gitlab", "local"],
-)
+@pytest.mark.parametrize("script", BASE_SCRIPTS.values(), ids=BASE_SCRIPTS)
 def test_base_without_a_model_file_is_no_base(repository, script):
     repository.run_script("touch models/README.md && git add . && git commit --no-gpg-sign -m Base")
     repository.commit_model(create_model("proven"))
     result = repository.run_script(script)
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize("script", BASE_SCRIPTS.values(), ids=BASE_SCRIPTS)
+@pytest.mark.parametrize(
+    ("setup", "expected_code"),
+    [
+        (OTHER_OWNER, 4),
+        ('git clone -q --depth=1 "file://$PWD" ../clone; cd ../clone', 4),
+        ("cp -r models ../generated; mkdir build; cd build; cp -r ../../generated models", 4),
+        (
+            f"mv models ../outside; ln -s ../outside models; {COMMIT_ALL}; touch a; {COMMIT_ALL}; "
+            "git replace --graft HEAD^; export RUNNER_TEMP=$(mktemp -d) TMPDIR=$(mktemp -d)",
+            2,
+        ),
+    ],
+    ids=["other_owner", "shallow_clone", "untracked", "link_to_outside"],
+)
+def test_job_fails_if_it_cannot_read_the_base(repository, script, setup, expected_code):
+    repository.commit_model(create_model("proven", "proven"))
+    repository.commit_model(create_model("proven"))
+    result = repository.run_script(f"{setup}\n{script}")
+    assert result.returncode == expected_code, result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("script", BASE_SCRIPTS.values(), ids=BASE_SCRIPTS)
+def test_job_in_a_subdirectory_finds_its_base(repository, script):
+    path = repository.path / "billing/models/a.yaml"
+    path.parent.mkdir(parents=True)
+    for verdicts in (("proven", "proven"), ("proven",)):
+        path.write_text(yaml.safe_dump(create_model(*verdicts)))
+        assert repository.run_script(COMMIT_ALL).returncode == 0
+    result = repository.run_script(f"cd billing\n{script}")
+    assert (result.returncode, "service0001.charge" in result.stdout) == (3, True), result.stderr
+
+
+@pytest.mark.parametrize("directory", ["..", "../bin", "models"])
+@pytest.mark.parametrize("option", ["", "--label commit=$commit"], ids=["head", "label"])
+def test_publication_reads_the_repository_of_the_model(repository, directory, option):
+    script = (
+        f"commit=$(git rev-parse HEAD) models=$PWD/models; cd {directory}; "
+        f'retrycheck publish "$models" --project "$PROJECT" --component billing --no-wait {option}'
+    )
+    commit_comment(repository, "one", 1000)
+    commit_comment(repository, "two", 2000)
+    assert repository.run_script(script).returncode == 0
+    result = repository.run_script(f"git checkout -q HEAD^; {script}")
+    assert (result.returncode, "is an ancestor of" in result.stderr) == (2, True)
+
+
+@pytest.mark.parametrize("option", ["", "--label commit=$commit"], ids=["head", "label"])
+def test_publication_of_a_submodule_has_the_commit_of_its_superproject(
+    repository, cluster, tmp_path, option
+):
+    shared = Repository(tmp_path / "shared", cluster)
+    shared.commit_model(create_model("proven"))
+    script = f"git submodule -q add {shared.path} shared; {COMMIT_ALL}; touch a; {COMMIT_ALL}"
+    assert repository.run_script(script, GIT_ALLOW_PROTOCOL="file").returncode == 0
+    script = (
+        "commit=$(git rev-parse HEAD); retrycheck publish shared/models "
+        f'--project "$PROJECT" --component billing --no-wait {option}'
+    )
+    assert repository.run_script(script).returncode == 0
+    assert repository.run_script(f"git checkout -q HEAD^; {script}").returncode == 2
+
+
+@pytest.mark.parametrize("job", PROJECT_JOBS.values(), ids=PROJECT_JOBS)
+def test_publication_is_refused_if_git_cannot_read_the_repository(repository, job):
+    repository.commit_model(create_model("proven"))
+    script = f"{OTHER_OWNER}\n{job[1].strip()} --no-wait"
+    result = repository.run_script(script)
+    assert (result.returncode, "dubious ownership" in result.stderr) == (2, True)
+    assert "is at version 1" in repository.run_script(f"{script} --allow-older").stderr

@@ -44,6 +44,11 @@ def test_label_alone_refuses_a_replaced_commit(project):
     assert project.get_head() == {"orders": f"{TOPIC} # a"}
 
 
+def test_label_alone_does_not_replace_a_commit_with_a_history(project):
+    assert [publish_commit(project, "b", 2), publish_commit(project, "a")] == [None, STALE]
+    assert publish_commit(project, "b") is None
+
+
 def test_publication_without_a_commit_keeps_the_order(project):
     assert publish_commit(project, "b", 2) is None
     assert project.publish("orders", TOPIC)["version"] == 2

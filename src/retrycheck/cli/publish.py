@@ -36,6 +36,9 @@ descendant of the last published commit is accepted. Otherwise a commit is refus
 ancestor of that one, was published before it, or has no later commit time. Ancestry reaches 100
 first parents, or one beyond a shallow clone. Files without a commit are refused if one of the
 component's last 100 publications had the same ones, and a commit has replaced them.
+
+The commits are read from the repository that holds MODEL. It also exits with 2 if git cannot read
+that repository, or if git does not know the label's commit but knew the last published one.
 """
 
 
@@ -68,6 +71,9 @@ def run_command(arguments: argparse.Namespace) -> int:
     source = None if arguments.remove else read_source(arguments.models)
     protect_sources(arguments, [source] if source else [])
     project, component, labels = arguments.project, arguments.component, get_labels(arguments)
+    revision = read_revision(
+        labels.get(COMMIT_LABEL), arguments.models, allow_older=arguments.allow_older
+    )
     writer = ReportWriter(arguments, component)
     with open_transport(arguments) as transport:
         files = source.files if source else None
@@ -77,7 +83,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             files,
             labels=labels,
             deadline_seconds=arguments.deadline,
-            revision=read_revision(labels.get(COMMIT_LABEL), arguments.models),
+            revision=revision,
             allow_older=arguments.allow_older,
         )
         if status.review_run is not None:

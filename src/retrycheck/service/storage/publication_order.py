@@ -89,6 +89,8 @@ def _find_later_commit(
         return f"is an ancestor of {latest.commit}"
     if own_version is not None:
         return f"was published as version {own_version}, and version {last_version} replaced it"
+    if latest and not revision and rows[0][0] == last_version:
+        return f"comes without its history, so it may precede {latest.commit}"
     if not latest or not revision or is_descendant:
         return None
     if revision.committed_at == latest.committed_at:
