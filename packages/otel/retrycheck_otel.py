@@ -4,6 +4,7 @@ Keys, parameters and input fields are recorded as digests, since only their equa
 """
 
 import contextlib
+import enum
 import hashlib
 import re
 from collections.abc import Iterator, Mapping
@@ -14,6 +15,7 @@ from opentelemetry.trace import Span, SpanKind
 
 _TRACER = trace.get_tracer("retrycheck_otel")
 _PSYCOPG2_LEVELS = {1: "READ COMMITTED", 2: "REPEATABLE READ", 3: "SERIALIZABLE"}
+_SERVER_MEMBERS = {"server.address": "host", "server.port": "port", "db.namespace": "dbname"}
 _CONTROL_STATEMENT = re.compile(
     r"\s*(?:(?P<begin>BEGIN|START)\b.*|(?:COMMIT|END|ROLLBACK|ABORT)(?: WORK)?[\s;]*)",
     re.IGNORECASE,
@@ -24,6 +26,8 @@ _UNTRACED_CURSOR_METHODS = ("callproc", "copy", "copy_expert", "copy_from")
 
 
 def compute_digest(value: object) -> str:
+    if isinstance(value, enum.Enum):
+        value = value.value if isinstance(value, str | int) else value.name
     text = str(value).lower() if isinstance(value, bool) else str(value)
     return f"sha256:{hashlib.sha256(text.encode(errors='replace')).hexdigest()[:16]}"
 
@@ -131,6 +135,15 @@ class _Recorder:
             "db.system.name": system,
             "retrycheck.db.connection": str(id(connection)),
         }
+        # psycopg and psycopg2 have the address in `info`, and PyMySQL on the connection.
+        source = (
+            None
+            if getattr(connection, "closed", False)
+            else getattr(connection, "info", connection)
+        )
+        self._server = {
+            name: str(getattr(source, member, "")) for name, member in _SERVER_MEMBERS.items()
+        }
 
     def record_control(self, text: str) -> None:
         with self.record_query(text):
@@ -148,7 +161,7 @@ class _Recorder:
             parameters = dict(enumerate(parameters)) if isinstance(parameters, list | tuple) else {}
         items = parameters.items()
         attributes = {f"db.query.parameter.{name}": compute_digest(value) for name, value in items}
-        attributes |= self._attributes | {"db.query.text": text}
+        attributes |= self._attributes | self._server | {"db.query.text": text}
         with _start_span(" ".join(text.split()[:1]), SpanKind.CLIENT, attributes) as span:
             yield span
             if cursor is not None and cursor.rowcount >= 0:

@@ -62,6 +62,7 @@ _MYSQL_GRAMMAR = {
     "action": (
         *_COMMON_ACTIONS,
         "ADD KEY ({columns})",
+        "DROP CHECK {name}",
         "ADD UNIQUE KEY {name} ({columns})",
         "DROP INDEX {name}",
         "DROP PRIMARY KEY",

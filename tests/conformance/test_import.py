@@ -158,3 +158,19 @@ def test_traces_are_paths_of_their_own_draft(run_import, conform, seed):
     draft = re.sub(r"\n *key: !TODO 'the key, or.*", "", Path("out/shop.yaml").read_text())
     model = re.sub(r"(\w+): !TODO .*", lambda match: f"{match[1]}: {answers[match[1]]}", draft)
     assert conform(model, sql=sql, traces=traces).list_codes("mismatch") == []
+
+
+def test_field_with_other_values_in_each_message_gives_a_draft_that_conforms(run_import):
+    document = DOCUMENT.replace("sku: {}", "sku: {enum: [a]}").replace("reason", "sku")
+    document = document.replace("sku: {}", "sku: {enum: [b]}").replace(
+        "id: {}", "id: {type: string}"
+    )
+    document += (
+        "          - {name: Ping, payload: {required: [id], properties: {id: {type: string}}}}"
+    )
+    draft = run_import(asyncapi=document)
+    draft["topics"]["orders"]["identity"] = "id"
+    draft["services"]["shop"]["operations"]["on_orders"]["steps"] = []
+    del draft["runtime"]
+    Path("out/shop.yaml").write_text(yaml.safe_dump(draft))
+    assert main(["conform", "out", "--asyncapi", "asyncapi"]) == 0

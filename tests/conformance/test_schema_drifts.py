@@ -191,12 +191,16 @@ CASES = {
 }
 
 
+def dump_database(server, sql):
+    url = server.get_url(server.create_database())
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute(sql)
+    return subprocess.check_output([Programs().postgres_directory / "pg_dump", url], text=True)
+
+
 @pytest.mark.parametrize(("sql", "expected"), CASES.values(), ids=CASES)
 def test_migration_and_its_dump_get_the_same_findings(conform, database_server, sql, expected):
-    url = database_server.get_url(database_server.create_database())
-    with psycopg.connect(url, autocommit=True) as connection:
-        connection.execute(OUTBOX + sql)
-    dump = subprocess.check_output([Programs().postgres_directory / "pg_dump", url], text=True)
+    dump = dump_database(database_server, OUTBOX + sql)
     codes = conform(MODEL, sql=OUTBOX + sql).list_codes()
     assert sorted(conform(MODEL, sql=dump).list_codes()) == sorted(codes)
     assert expected in codes if expected else codes == []
@@ -327,3 +331,25 @@ def test_linked_directory_of_migrations_is_unverified(conform):
     Path("migrations/common").symlink_to("../common")
     result = conform(MODEL, "--sql", "migrations")
     assert result.list_codes() == ["statement-not-understood: common"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a model's fields have no lengths")
+def test_key_that_mysql_truncates_is_reported(conform):
+    model = MODEL.replace("{amount: 1}", "{amount: 1}, on_conflict: ignore")
+    assert conform(model, sql=MYSQL.replace("order_id text", "order_id char(4)")).exit_code != 0
+
+
+@pytest.mark.parametrize(
+    ("change", "exit_code"),
+    [
+        ("ADD CHECK (coupon IN ('small', 'large', 'unused'))", 0),
+        ("ADD CHECK (coupon IN ('small'))", 1),
+        ("ADD CHECK (coupon NOT IN ('unused'))", 0),
+        (f"ADD CHECK (coupon = 'small'); {ALTER} DROP CONSTRAINT payments_coupon_check", 0),
+    ],
+)
+def test_check_admits_the_values_of_the_model(conform, database_server, change, exit_code):
+    sql = f"{OUTBOX}{KEYED.replace('coupon text', 'coupon varchar(9)')}{ALTER} {change}"
+    model = MODEL.replace("optional: string", "optional: [small, large]")
+    for text in (sql, dump_database(database_server, sql)):
+        assert conform(model, sql=text).exit_code == exit_code

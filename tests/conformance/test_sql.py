@@ -47,6 +47,9 @@ COPY = "CREATE TABLE payments (LIKE old"
         KEYED + "-- +goose Down\nDROP TABLE payments;",
         KEYED + f"{ALTER} ADD kind t UNIQUE; DROP TYPE IF EXISTS other, t CASCADE",
         "INSERT INTO t VALUES (-1, 'a;''b', e'\\';', $$;$$) -- it's\n;" + KEYED,
+        KEYED + "WITH a(x) AS (SELECT 1), b(y) AS (SELECT lo_create(1)) SELECT max(y) FROM b",
+        KEYED + 'ALTER DATABASE shop SET search_path TO "$user", public, extensions',
+        KEYED + "DO $$ BEGIN CREATE ROLE app; RAISE NOTICE 'drop %', 1; END $$ LANGUAGE plpgsql",
         KEYED + "DO $$ BEGIN UPDATE payments SET amount = 0; END $$",
         KEYED.replace("payments", "${schema}.payments"),
         KEYED.replace("payments", "old") + "ALTER TABLE old RENAME TO payments",
@@ -193,3 +196,8 @@ def test_migrations_are_applied_in_the_order_of_their_tool(conform, names):
 def test_unterminated_token_is_bad_input(conform, text):
     result = conform(MODEL, sql=KEYED + text)
     assert (result.exit_code, "schema.sql:2:" in result.error) == (2, True)
+
+
+def test_archive_of_pg_dump_is_bad_input(conform):
+    result = conform(MODEL, sql="PGDMP\1\16'")
+    assert (result.exit_code, "pg_restore" in result.error) == (2, True)

@@ -31,6 +31,8 @@ CREDIT_STEP = "{update: accounts, key: input.user, set: {points: row.points + in
 GUARDED_STEP = CREDIT_STEP.replace("set:", "where: row.state == open and row.points >= 0, set:")
 INSERT_STEP = "{insert: inbox, key: input.id}"
 OUTBOX_STEP = "{publish: paid, outbox: outbox, values: {id: input.id}}"
+OPEN_STEP = "{insert: accounts, key: input.id, values: {state: open, points: input.amount}}"
+OPEN = "INSERT INTO accounts (id, state, points) VALUES ($1, $2, $3)"
 CREDIT = "UPDATE accounts SET points = points + $2 WHERE id = $1"
 INSERT = "INSERT INTO inbox (id) VALUES ($3)"
 OUTBOX_INSERT = "INSERT INTO outbox (topic) VALUES ('paid')"
@@ -92,6 +94,13 @@ def create_attempt(*spans):
             "SELECT 1 FROM inbox WHERE id = $3 AND day > $2",
             "clause",
         ),
+        ("{read: inbox, key: input.id}", "SELECT 1 FROM inbox WHERE id = $3 OFFSET $2", None),
+        (INSERT_STEP, f"WITH inbox AS (SELECT 1) {INSERT}", None),
+        (OPEN_STEP, create_query(OPEN, parameters=["order-1", "OPEN", "5"]), None),
+        (OPEN_STEP, create_query(OPEN, parameters=["order-1", "void", "5"]), "clause"),
+        (OPEN_STEP, "INSERT INTO accounts (id, state) VALUES ($3, 'open')", "clause"),
+        ("{insert: inbox, key: charge}", INSERT.replace("$3", "'charge'"), None),
+        ("{insert: inbox, key: charge}", INSERT.replace("$3", "'refund'"), "clause"),
         (OUTBOX_STEP, OUTBOX_INSERT, None),
         (OUTBOX_STEP, OUTBOX_INSERT + " ON CONFLICT DO NOTHING", "clause"),
     ],
@@ -161,6 +170,21 @@ def test_isolation_level_of_a_session_can_be_undone(conform, ending, exit_code):
     attempt = create_attempt("BEGIN", setting, *ending, "BEGIN", INSERT, "COMMIT")
     model = create_model(f"{{isolation: serializable, transaction: {INSERT_STEP}}}")
     assert conform(model, traces=encode_traces(attempt)).exit_code == exit_code
+
+
+@pytest.mark.parametrize(("address", "codes"), [("primary", []), ("replica", ["database"])])
+def test_steps_of_an_attempt_use_one_database(conform, address, codes):
+    read = create_query("SELECT 1 FROM inbox WHERE id = $1", **{"server.address": address})
+    attempt = create_attempt(read, create_query(INSERT, **{"server.address": "primary"}))
+    model = create_model(f"{{read: inbox, key: input.id}}, {INSERT_STEP}")
+    assert list_codes(conform(model, traces=encode_traces(attempt))) == codes
+
+
+@pytest.mark.parametrize(("key", "codes"), [("order-1", []), (None, ["key"])])
+def test_each_call_shows_its_key(conform, key, codes):
+    model = create_model("{call: psp, key: input.id}").replace("none", "by_key")
+    attempts = (create_attempt(create_call(item)) for item in ("order-1", "order-1", key))
+    assert list_codes(conform(model, traces=encode_traces(*attempts))) == codes
 
 
 def test_acknowledgement_outside_an_attempt_is_unverified(conform):

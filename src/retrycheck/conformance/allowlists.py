@@ -22,6 +22,7 @@ _NEUTRAL_FUNCTION = re.compile(
     | array_(?:dims|fill|lower|ndims|positions?|replace|to_json|upper) | cardinality | row_to_json
     | make_(?:date|interval|time|timestamp(?:tz)?) | (?:date|int[48]|num|ts|tstz)range
     | regexp_(?:match(?:es)?|split_to_\w+) | quote_(?:ident|literal|nullable) | format | btrim
+    | lo_(?:close|create|open) | lowrite
     | octet_length | convert_(?:from|to|tz) | num_(?:non)?nulls | values | field | find_in_set
     """,
     re.VERBOSE,
@@ -39,7 +40,7 @@ _NEUTRAL_SETTING = re.compile(
 _NEUTRAL_VALUES = {
     "default_storage_engine": "innodb",
     "default_table_access_method": "heap",
-    "search_path": r"(?:(?:\$user|public|default)[\s,]*)+",
+    "search_path": r"default|(?:\$user\s*,\s*)?public(?:\s*,.*)?",
     "standard_conforming_strings": "on",
     "synchronous_commit": r"on|local|remote_\w+",
 }

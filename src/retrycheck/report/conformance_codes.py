@@ -26,7 +26,8 @@ CONFORMANCE_EXPLANATIONS = {
     "type": "SQL and AsyncAPI: an `int` or a `bool` of the model has another type in the source, "
     "or a key is a floating-point number. It is unverified for a JSON `number`, and for a key "
     "whose type may merge two values, such as a lone `date` or `numeric`.",
-    "values": "SQL and AsyncAPI: an enumeration has other values than the model's list.",
+    "values": "SQL and AsyncAPI: an enumeration has other values than the model's list, "
+    "a `CHECK` refuses one of them, or an identity is a constant.",
     "missing-channel": "AsyncAPI: the document lacks a topic that the service uses in the model.",
     "undeclared-topic": "AsyncAPI: the model lacks a topic that the document uses.",
     "missing-operation": "AsyncAPI: only the model sends, or receives, a topic or a type of "
@@ -55,8 +56,10 @@ CONFORMANCE_EXPLANATIONS = {
     "follow the recorded fields as the model's does. It is unverified if the key may be random, "
     "since no retry shows it, or a constant, since all attempts used one.",
     "clause": "Traces, unverified: a statement agrees with its step, but for a part that may "
-    "change its rows: a further or another test, a join, an offset, a computed key, or several "
-    "changed rows. `ignored_columns` in the bindings allows the tests of a column.",
+    "change its rows: a further or another test, a join, an offset, a computed key, an unknown or "
+    "omitted value, or several changed rows. `ignored_columns` in the bindings allows the tests "
+    "of a column.",
+    "database": "Traces, unverified: two steps of one attempt use different servers or databases.",
     "amount": "Traces, unverified: a step assigns or adds an `int` of the input, or adds a "
     "literal, and the statement has another number or the other sign.",
     "other-services": "Traces, a note: the spans of these services were not compared.",
@@ -66,8 +69,8 @@ CONFORMANCE_EXPLANATIONS = {
     "unobserved": "Traces, unverified: no attempt executes an operation, a step, or the empty "
     "branch of an `if`.",
     "transactions": "Traces, unverified: no span shows where transactions begin and end.",
-    "topic": "Traces, unverified: no span shows the topic.",
-    "message": "Traces, unverified: no span shows the type of the message.",
+    "topic": "Traces, unverified: a span does not show the topic.",
+    "message": "Traces, unverified: a span does not show the type of the message.",
     "outside-attempt": "Traces, unverified: work or an acknowledgement has no entry span above it.",
     "unsupported-step": "Traces, unverified: the operation is a durable workflow, or has a "
     "`signal`.",

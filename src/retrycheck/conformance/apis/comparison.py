@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from retrycheck.conformance.apis.asyncapi import Channel, Message
-from retrycheck.conformance.apis.payloads import unite_fields
+from retrycheck.conformance.apis.payloads import unite_fields, unite_types
 from retrycheck.conformance.bindings import Bindings, matches_any, normalize_name
 from retrycheck.conformance.declarations import (
     DeclaredModel,
@@ -167,6 +167,10 @@ class _TopicComparison:
         self, prefix: str, fields: dict[str, FieldType], messages: list[Message]
     ) -> Iterator[Finding]:
         united = unite_fields([message.fields for message in messages])
+        if prefix:
+            # The messages of a topic give a field one type.
+            types = unite_types([message.fields for message in self._channel.messages.values()])
+            united = {path: types[path]._replace(location=united[path].location) for path in united}
         by_normalized_path = {normalize_name(path): item for path, item in united.items()}
         for name, declared in fields.items():
             path = self._binding.fields.get(name, name)

@@ -71,6 +71,15 @@ def unite_fields(alternatives: list[Fields]) -> Fields:
     return fields
 
 
+def unite_types(alternatives: list[Fields]) -> Fields:
+    """Return the type of each field among those of `alternatives` that have it."""
+    paths = dict.fromkeys(path for alternative in alternatives for path in alternative)
+    return {
+        path: unite_fields([{path: item[path]} for item in alternatives if path in item])[path]
+        for path in paths
+    }
+
+
 def _unite_kinds(kinds: set[str]) -> str:
     return (
         ""

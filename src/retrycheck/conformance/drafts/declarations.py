@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from retrycheck.conformance.apis.asyncapi import Channel
-from retrycheck.conformance.apis.payloads import Fields, unite_fields
+from retrycheck.conformance.apis.payloads import Fields, unite_fields, unite_types
 from retrycheck.conformance.bindings import Bindings, normalize_name
 from retrycheck.conformance.drafts.values import (
     Inline,
@@ -73,9 +73,11 @@ class Declarations:
         shared = {path: united[path] for path in united if all(path in m.fields for m in messages)}
         topic = self.topics[name] = self.create_message(shared)
         if len(messages) > 1:
+            # The messages of a topic give a field one type.
+            types = unite_types([message.fields for message in messages])
             topic["messages"] = {
                 self.bindings.find_message(name, key): _create_fields(
-                    {path: item for path, item in message.fields.items() if path not in shared}
+                    {path: types[path] for path in message.fields if path not in shared}
                 )
                 for key, message in channel.messages.items()
             }

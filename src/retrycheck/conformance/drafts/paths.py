@@ -81,7 +81,8 @@ def _read_units(events: Iterator[Event], is_nested: bool, has_transaction: bool 
             units += [Unit(event, body)] * bool(body)
         elif event.kind == "lock" and event.outcome != "false":
             body = _read_units(events, True, has_transaction)
-            units.append(Unit(event._replace(outcome=""), body))
+            literals = tuple(item for item in event.literals if item[1])
+            units.append(Unit(event._replace(literals=literals, outcome=""), body))
         elif event.kind == "return":
             units += [Unit(event)] * (event.outcome not in ("", "ok"))
         elif has_transaction and event.kind in TABLE_KINDS[1:] and not event.isolation:

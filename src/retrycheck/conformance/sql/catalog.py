@@ -61,6 +61,7 @@ class Constraint:
     in them. It is also dropped with one of `included_columns` or `predicate_columns`. `name_parts`
     and `suffix` make its default name. An index that `is_parent_only` needs one on each partition.
     `delete_action` is what a foreign key does when a row of `referenced_table` is deleted.
+    `literals` are the only values that a check admits for its column.
     """
 
     kind: str
@@ -80,6 +81,7 @@ class Constraint:
     name_parts: list[str] = field(default_factory=list)
     code: Code = field(default_factory=Code)
     unknown_option: Token | None = None
+    literals: tuple[str, ...] = ()
     delete_action: str = ""
     referenced_table: "SqlTable | None" = None
 
@@ -118,7 +120,7 @@ class SqlTable:
 
     def rename(self, schema: str, name: str, is_mysql: bool) -> None:
         for item in self.constraints if is_mysql else ():
-            if item.name.startswith(f"{self.name}_ibfk_"):
+            if item.name.startswith((f"{self.name}_ibfk_", f"{self.name}_chk_")):
                 item.name = name + item.name.removeprefix(self.name)
         self.schema, self.name = schema, name
 
@@ -150,8 +152,8 @@ class SqlTable:
     def iter_default_names(self, item: Constraint, is_mysql: bool) -> Iterator[str]:
         for number in itertools.count():
             parts = item.name_parts or item.columns
-            if is_mysql and item.kind == "foreign":
-                yield f"{self.name}_ibfk_{number + 1}"
+            if is_mysql and item.kind in ("foreign", "check"):
+                yield f"{self.name}_{'chk' if item.kind == 'check' else 'ibfk'}_{number + 1}"
                 continue
             if is_mysql:
                 first_name = "functional_index" if parts[0] == "expr" else parts[0]
@@ -205,7 +207,8 @@ class Catalog:
         schema = table.schema or "public"
         others = (t for t in self.tables.values() if (t.schema or "public") == schema)
         tables = [table] if self.is_mysql or constraint.name else [table, *others]
-        kinds = INDEX_KINDS if constraint.kind in INDEX_KINDS else CONSTRAINT_KINDS
+        other_kinds = (constraint.kind,) if self.is_mysql else CONSTRAINT_KINDS
+        kinds = INDEX_KINDS if constraint.kind in INDEX_KINDS else other_kinds
         # PostgreSQL avoids the names of both kinds for the index of a constraint.
         namespaces = {kinds} if self.is_mysql or suffix == "idx" else {kinds, CONSTRAINT_KINDS}
         relation_names = self.view_names | {each.name for each in tables}
@@ -213,7 +216,7 @@ class Catalog:
             name
             for name in table.iter_default_names(constraint, self.is_mysql)
             if not any(each.find_constraint(name, item) for each in tables for item in namespaces)
-            and (self.is_mysql or suffix == "fkey" or name not in relation_names)
+            and (self.is_mysql or suffix in ("fkey", "check") or name not in relation_names)
         )
         if table.find_constraint(constraint.name, kinds):
             raise StatementError(f"apart from case, {table.name} already has {constraint.name}")

@@ -9,6 +9,7 @@ from retrycheck.conformance.bindings import (
     TableBinding,
     list_outboxes,
     matches_any,
+    normalize_name,
 )
 from retrycheck.conformance.declarations import Index, Service, Table
 from retrycheck.conformance.documents import get_text, list_texts
@@ -149,6 +150,7 @@ class _TableComparison:
                     "missing-column", name, message, location, self._actual.location, hint
                 )
                 continue
+            yield from self._check_admitted_values(name, location)
             yield from self._check_stored_value(name, column, location, catalog)
             if name in table.key.columns and column.is_nullable:
                 if self._get_columns(table.key) not in null_safe_keys:
@@ -162,6 +164,18 @@ class _TableComparison:
                 if declared.kind in ("int", "bool") and column.type_name not in _EXACT_NUMBER_TYPES:
                     actual = actual._replace(kind=actual.kind or column.type_name)
                 yield from compare_types(f"{self._subject}: {name}", declared, actual)
+
+    def _check_admitted_values(self, name: str, location: Location) -> Iterator[Finding]:
+        declared = self._table.columns[name].literals if name in self._table.columns else ()
+        for check in self._actual.constraints:
+            if check.literals and check.columns == [self._binding.get_column_name(name)]:
+                admitted = set(map(normalize_name, check.literals))
+                if refused := [text for text in declared if normalize_name(text) not in admitted]:
+                    message = f"The check {check.name} refuses {format_names(refused)}."
+                    hint = "List the same values in the model."
+                    yield self._create_finding(
+                        "values", name, message, location, check.location, hint
+                    )
 
     def _check_stored_value(
         self, name: str, column: Column, location: Location, catalog: Catalog

@@ -14,6 +14,7 @@ from retrycheck.conformance.sql.options import (
     NEUTRAL_TABLE_OPTIONS,
     UNLOGGED_DEFECT,
     check_sequence_options,
+    read_admitted_values,
     read_collation,
     read_column_type,
     read_default,
@@ -23,6 +24,7 @@ from retrycheck.conformance.sql.options import (
     read_table_options,
 )
 from retrycheck.conformance.sql.routines import read_code
+from retrycheck.conformance.sql.scripts import Token
 
 _CONSTRAINT_STARTS = ("CONSTRAINT", "PRIMARY KEY", "UNIQUE", "FOREIGN KEY", "CHECK")
 _MYSQL_INDEX_STARTS = ("KEY", "INDEX", "FULLTEXT", "SPATIAL")
@@ -42,7 +44,7 @@ _ROW_SECURITY = "row_level_security"
 _NEUTRAL_ACTIONS = (
     *("OWNER TO", "REPLICA IDENTITY", "CLUSTER ON", "SET WITHOUT", "SET TABLESPACE", "RESET ("),
     *("VALIDATE CONSTRAINT", "ENABLE", "DISABLE", "FORCE", "NO FORCE", "ALTER CHECK"),
-    *("ALTER CONSTRAINT", "DROP CHECK"),
+    "ALTER CONSTRAINT",
 )
 _NEUTRAL_MYSQL_ACTIONS = (
     *("ALTER INDEX", "ADD PARTITION", "DROP PARTITION", "REORGANIZE PARTITION"),
@@ -64,7 +66,7 @@ class TableEditor:
         self._dropped_columns = set[str]()
         self._is_created = table in catalog.tables.values()
         # In PostgreSQL, these can be the names of columns.
-        self._index_nouns = ("INDEX", "KEY", "FOREIGN KEY") if catalog.is_mysql else ()
+        self._index_nouns = ("INDEX", "KEY", "FOREIGN KEY", "CHECK") if catalog.is_mysql else ()
 
     def is_constraint(self, cursor: Cursor) -> bool:
         is_index = self._catalog.is_mysql and cursor.find_phrase(*_MYSQL_INDEX_STARTS)
@@ -319,13 +321,10 @@ class TableEditor:
             self._catalog.add_constraint(self._table, constraint, suffix)
         elif phrase == "REFERENCES":
             self._add_foreign_key(constraint, cursor)
+        elif phrase == "CHECK":
+            self._add_check(constraint, cursor.take_group().tokens)
         elif phrase:
-            if phrase == "CHECK":
-                cursor.skip_item()
-            else:
-                column = self._table.columns[constraint.columns[0]]
-                column.is_nullable = column.is_required_by_domain = False
-            self._table.constraints += [constraint] if constraint.name else []
+            self._require_value(constraint, constraint.columns[0])
         return bool(phrase)
 
     def _read_column_option(self, column: Column, cursor: Cursor) -> None:
@@ -346,6 +345,19 @@ class TableEditor:
             column.unknown_option = column.unknown_option or cursor.get_token()
             cursor.skip_item()
 
+    def _require_value(self, constraint: Constraint, name: str) -> None:
+        column = self._table.get_column(name)
+        column.is_nullable = column.is_required_by_domain = False
+        constraint.kind, constraint.columns = "check", [name]
+        self._table.constraints += [constraint] if constraint.name else []
+
+    def _add_check(self, check: Constraint, condition: list[Token]) -> None:
+        names = {token.text.lower() for token in condition if token.is_name}
+        check.kind, check.predicate_columns = "check", sorted(names & self._table.columns.keys())
+        check.columns = check.predicate_columns * (len(check.predicate_columns) == 1)
+        check.literals = read_admitted_values(condition) if check.columns else ()
+        self._catalog.add_constraint(self._table, check, "check")
+
     def _add_foreign_key(self, key: Constraint, cursor: Cursor) -> None:
         key.kind = "foreign"
         read_reference(self._catalog, key, cursor)
@@ -361,11 +373,11 @@ class TableEditor:
         kinds = {"PRIMARY KEY": "primary", "UNIQUE": "unique", "EXCLUDE": "unique"}
         index = Constraint(kinds.get(phrase, "other"), name, [], location)
         if phrase in ("CHECK", "NOT NULL"):
-            if phrase == "NOT NULL":
-                self._table.get_column(cursor.take_name()).is_nullable = False
-            names = (token.text.lower() for token in cursor.take_rest() if token.is_name)
-            index.kind, index.predicate_columns = "check", list(names)
-            self._table.constraints += [index] if name else []
+            if phrase == "CHECK":
+                self._add_check(index, cursor.take_group().tokens)
+            else:
+                self._require_value(index, cursor.take_name())
+            cursor.take_rest()
             return
         if phrase == "FOREIGN KEY":
             cursor.skip_until("(")
@@ -407,9 +419,11 @@ def _read_identity(column: Column, phrase: str, cursor: Cursor) -> None:
 
 
 def _get_kinds(noun: str) -> tuple[str, ...]:
-    return {"CONSTRAINT": CONSTRAINT_KINDS, "FOREIGN KEY": ("foreign",)}.get(noun, INDEX_KINDS)
+    return {"CONSTRAINT": CONSTRAINT_KINDS, "FOREIGN KEY": ("foreign",), "CHECK": ("check",)}.get(
+        noun, INDEX_KINDS
+    )
 
 
 def _is_default_name_of_check(name: str) -> bool:
-    """A check without a name is not recorded, since it concerns no model."""
+    """The default names of these are not always known, and dropping one changes no key."""
     return name.rstrip("0123456789").endswith(("_fkey", "_check", "_not_null", "_ibfk_", "_chk_"))

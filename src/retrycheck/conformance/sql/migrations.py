@@ -107,6 +107,9 @@ def _is_descriptive(path: Path) -> bool:
 
 def _read_script(path: Path) -> Script:
     content = read_bytes(path)
+    if content.startswith(b"PGDMP"):
+        hint = "convert it with `pg_restore --schema-only --file`"
+        raise InputError(f"{format_path(path)} is an archive of pg_dump, and not SQL; {hint}")
     text = content.decode(json.detect_encoding(content), "replace")
     text = text.replace("\r\n", "\n").replace("\r", "\n")
     # A tool with separate undo files executes the whole file.

@@ -156,6 +156,17 @@ def read_reference(catalog: Catalog, key: Constraint, cursor: Cursor) -> None:
     read_index_options(key, cursor, is_of_column=True)
 
 
+def read_admitted_values(condition: list[Token]) -> tuple[str, ...]:
+    """Return the texts of `column IN (...)`, also as a dump has it, or else an empty tuple."""
+    keywords = {token.keyword for token in condition}
+    is_list = keywords & {"IN", "ANY", "="} and not keywords & {"NOT", "OR", "AND", "<", ">", "!"}
+    pairs = itertools.pairwise(condition)
+    has_call = any(
+        a.is_name and b.keyword == "(" and a.keyword not in ("IN", "ANY") for a, b in pairs
+    )
+    return Cursor(condition).list_strings() if is_list and not has_call else ()
+
+
 def read_table_options(table: SqlTable, cursor: Cursor) -> None:
     while cursor:
         token = cursor.get_token()

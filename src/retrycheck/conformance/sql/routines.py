@@ -8,6 +8,7 @@ from retrycheck.conformance.allowlists import is_system_table
 from retrycheck.conformance.sql.scripts import Token, iter_body_tokens
 
 _WORD = re.compile(r"\w+")
+_COMMON_TABLE = re.compile(r"(\w+) \( [\w ,]+ \) AS (?:NOT )?(?:MATERIALIZED )?\(")
 _DYNAMIC_KEYWORDS = ("EXECUTE", "PREPARE")
 _SCHEMA_KEYWORDS = ("CREATE", "ALTER", "DROP", "RENAME", "CALL", "IMPORT", "REASSIGN")
 _NEUTRAL_NOUNS = ("ROLE", "USER", "EXTENSION", "SCHEMA")
@@ -40,6 +41,7 @@ def read_code(tokens: list[Token], has_body: bool = False) -> Code:
         tokens = list(_expand_bodies(tokens))
     keywords = [token.keyword for token in tokens] + ["", ""]
     calls, changes_schema, is_dynamic = set[str](), False, False
+    common_tables = _COMMON_TABLE.findall(" ".join(token.keyword or "_" for token in tokens))
     for index, token in enumerate(tokens):
         successor = keywords[index + 1]
         # A trigger of PostgreSQL ends with `EXECUTE FUNCTION name()`.
@@ -60,6 +62,7 @@ def read_code(tokens: list[Token], has_body: bool = False) -> Code:
             changes_schema |= is_system_table(schema, name) or schema == "cron"
         elif successor == "(" and not (prefix and prefix[-1] in _NAME_PREFIXES):
             calls.add(name)
+    calls -= set(map(str.lower, common_tables))
     words = frozenset(word for token in tokens for word in _WORD.findall(token.text.lower()))
     return Code(words, frozenset(calls), changes_schema, is_dynamic)
 

@@ -36,6 +36,7 @@ _SESSION_SETTINGS = {
     *("default_with_oids", "default_toast_compression", "foreign_key_checks", "unique_checks"),
     *("sql_log_bin", "session_replication_role", "transaction", "authorization", "note_verbosity"),
     *("@@global.gtid_purged", "synchronous_commit", "autocommit", "sql_require_primary_key"),
+    "default_transaction_read_only",
 }
 _MODIFIERS = (
     *("OR REPLACE", "UNIQUE", "UNLOGGED", "TEMPORARY", "TEMP", "GLOBAL", "LOCAL", "MATERIALIZED"),

@@ -17,6 +17,7 @@ from retrycheck.conformance.traces.events import (
     get_attribute,
     get_destination,
     get_key,
+    get_server,
     get_status_code,
 )
 from retrycheck.conformance.traces.otlp import Batch, Span, convert_attributes, iter_batches
@@ -118,6 +119,7 @@ class SpanStore:
             record.events = self._events.setdefault(events, events)
             record.is_named = "retrycheck.step" in attributes or "retrycheck.message" in attributes
             record.connection = attributes.get("retrycheck.db.connection", "")
+            record.server = get_server(attributes) if events[0].statement.kind else ""
             record.keys = _read_keys(events, attributes) or None
         return record
 

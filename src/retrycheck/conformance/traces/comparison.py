@@ -122,8 +122,7 @@ class _OperationComparison:
         self.goals |= match.goals
         for event, vertices in zip(events, match.steps, strict=True):
             for vertex in vertices:
-                # One span that shows it is enough.
-                if vertex.expectation is not None and self.gaps.get(vertex, True):
+                if vertex.expectation is not None and not self.gaps.get(vertex):
                     self.gaps[vertex] = vertex.expectation.find_gap(event)
         clauses = list(self._iter_unknown_clauses(events, match))
         return _Result(match, self.keys.list_keyed_events(match), clauses)
@@ -132,12 +131,15 @@ class _OperationComparison:
         self, events: tuple[Event, ...], match: Match
     ) -> Iterator[tuple[int, Location, str]]:
         poll = self.graph.poll
+        poll_table = poll and poll.target
         for index, (event, vertices) in enumerate(zip(events, match.steps, strict=True)):
             steps = [(v.expectation, v.is_in_loop) for v in vertices if v.expectation is not None]
             if not steps and poll and poll.is_poll_query(event):
                 steps = [(poll, True)]
             texts = {
-                step.step.get_location(): step.find_unknown_clause(event, is_in_loop or bool(poll))
+                step.step.get_location(): step.find_unknown_clause(
+                    event, is_in_loop or step.target == poll_table
+                )
                 for step, is_in_loop in steps
             }
             if texts and all(texts.values()):
@@ -249,6 +251,7 @@ class _ServiceComparison:
         if isinstance(match, Match):
             comparison.keys.add_attempt(attempt, keyed_events)
             problems = [("clause", *item) for item in unknown_clauses]
+            problems += (("database", *item) for item in _iter_other_servers(attempt, match))
             problems += (
                 ("amount", *item) for item in comparison.amounts.iter_differences(attempt, match)
             )
@@ -344,7 +347,7 @@ class _ServiceComparison:
         for vertex, gap in sorted(comparison.gaps.items(), key=lambda item: item[0].location):
             if gap is not None and vertex.goal is not None:
                 subject = f"{operation.name}: {vertex.goal.description}"
-                message = f"No span of this step shows its {gap.code}."
+                message = f"A span of this step does not show its {gap.code}."
                 yield Finding(
                     "unverified", gap.code, subject, message, vertex.location, hint=gap.hint
                 )
@@ -383,6 +386,17 @@ class _ServiceComparison:
                 step.get_location(),
                 hint="Record BEGIN, COMMIT and ROLLBACK as queries, as retrycheck-otel does.",
             )
+
+
+def _iter_other_servers(attempt: Attempt, match: Match) -> Iterator[tuple[int, Location, str]]:
+    """A service of a model has one database, which has no replica."""
+    first_server = ""
+    for index, (span, vertices) in enumerate(zip(attempt.spans, match.steps, strict=True)):
+        if span.server and vertices:
+            first_server = first_server or span.server
+            if span.server != first_server:
+                message = "It uses another database than an earlier step, such as a replica."
+                yield index, min(vertex.location for vertex in vertices), message
 
 
 def _has_work(events: tuple[Event, ...]) -> bool:

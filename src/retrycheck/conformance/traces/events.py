@@ -3,6 +3,7 @@
 import functools
 import hashlib
 import re
+import sys
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -52,7 +53,8 @@ class Event(NamedTuple):
     `mode` is that of `statement`, `lookup` or `call`, or the type of a message. `outcome` is that
     of a call, a returned status, or `true` or `false` for whether a row or a lock was obtained.
     `isolation` is empty outside a transaction. `literals` has the attribute's name and the value of
-    each parameter that is a literal of the model. `has_key` is `None` if it was not recorded.
+    each recorded parameter, which is empty unless it is a literal of the model. `has_key` is `None`
+    if it was not recorded.
     """
 
     kind: str
@@ -82,6 +84,12 @@ class Event(NamedTuple):
         if operand.kind == "literal":
             return operand.text
         return next((value for name, value in self.literals if name == operand.text), "")
+
+    def has_other_value(self, operand: Operand | None) -> bool:
+        """Return whether `operand` is computed, or was recorded and is no literal of the model."""
+        if operand is None:
+            return False
+        return operand.kind in ("expression", "query") or (operand.text, "") in self.literals
 
     def format_step(self) -> str:
         return f"{self.kind} {self.target}".strip()
@@ -120,7 +128,7 @@ def compute_digest(text: str) -> str:
 
 def is_same_value(first: str, second: str) -> bool:
     """Either can be a digest."""
-    return first in (second, compute_digest(second)) or compute_digest(first) == second
+    return first == second or first == compute_digest(second) or compute_digest(first) == second
 
 
 def get_attribute(attributes: Attributes, *names: str) -> str:
@@ -138,6 +146,14 @@ def get_status_code(attributes: Attributes) -> str:
     return get_attribute(attributes, "http.response.status_code", "http.status_code")
 
 
+def get_server(attributes: Attributes) -> str:
+    """Return the address and the name of the database of a query, as far as they are recorded."""
+    host = get_attribute(attributes, "server.address", "net.peer.name")
+    port = get_attribute(attributes, "server.port", "net.peer.port")
+    name = get_attribute(attributes, "db.namespace", "db.name")
+    return host and sys.intern(f"{host}:{port}/{name}")
+
+
 def get_destination(attributes: Attributes) -> str:
     names = ("messaging.destination.template", "messaging.destination.name")
     return get_attribute(attributes, *names, "messaging.destination")
@@ -151,7 +167,8 @@ class EventReader:
         self.literals = {
             form: literal
             for literal in (*literals, "true", "false")
-            for text in (literal, literal.upper())
+            for name in (literal, literal.replace("-", "_"))
+            for text in (name, name.upper(), name.title())
             for form in (text, compute_digest(text))
         }
         self.find_topic = functools.lru_cache(_MAX_CACHED_ADDRESSES)(bindings.find_topic)
@@ -230,15 +247,15 @@ class EventReader:
             has_count &= kind in TABLE_KINDS and not (is_mysql and statement.mode == "update")
             outcome = ("false" if count == "0" else "true") if has_count else ""
             literals = tuple(
-                (key, self.literals[value])
+                (key, self.literals.get(attributes[key], ""))
                 for key in statement.attribute_names
-                if (value := attributes.get(key, "")) in self.literals
+                if attributes.get(key, "?") != "?"
             )
             default_level = "mysql_repeatable_read" if is_mysql else "read_committed"
             isolation = default_level if kind in ("begin", "isolation") else ""
-            event = Event(kind, target, statement.mode, outcome, is_error, isolation, statement)
             has_several_rows = has_count and kind != "read" and count not in ("0", "1")
-            events.append(event._replace(literals=literals, has_several_rows=has_several_rows))
+            header = (kind, target, statement.mode, outcome, is_error, isolation)
+            events.append(Event(*header, statement, literals, None, has_several_rows))
         # Any error ends a transaction of PostgreSQL, also that of a statement which is ignored.
         if is_error and not events:
             return (Event("error", is_error=True, statement=_FAILED_STATEMENT),)

@@ -10,7 +10,12 @@ from retrycheck.conformance.documents import get_flag, get_mapping, get_text, li
 from retrycheck.conformance.findings import format_names
 from retrycheck.conformance.sql.catalog import CONSTRAINT_KINDS, Catalog, SqlTable
 from retrycheck.conformance.sql.comparison import find_surrogate_keys
-from retrycheck.conformance.traces.conditions import Expressions, get_literal, list_members
+from retrycheck.conformance.traces.conditions import (
+    Expressions,
+    format_term,
+    get_literal,
+    list_members,
+)
 from retrycheck.conformance.traces.events import (
     TABLE_KINDS,
     Event,
@@ -125,9 +130,9 @@ class Expectation:
             is_other = self._actual_table.schema or statement.schema in catalog.schema_names
             if is_other and statement.schema != (self._actual_table.schema or "public"):
                 yield f"Its schema {statement.schema} may not be that of the table."
-        # An ORM loads a row together with those that it refers to.
-        is_eager = statement.restriction == "JOIN" and self.kind == "read" and not self._is_poll
-        if statement.restriction and not is_eager and (self._is_poll or not is_batch):
+        # An ORM loads a row together with those that it refers to, and can add `OFFSET 0`.
+        is_loading = self.kind == "read" and statement.restriction in ("JOIN", "OFFSET")
+        if statement.restriction and (self._is_poll or not (is_loading or is_batch)):
             yield f"Its {statement.restriction} can change which rows it reads or writes."
         if self.kind == "publish":
             if event.mode != "fail" or event.outcome == "false":
@@ -147,14 +152,46 @@ class Expectation:
             if assigned and assigned.kind not in ("parameter", "constant", "literal", "excluded"):
                 yield f"It changes the key column {column}."
         yield from self._iter_unknown_tests(event)
+        yield from self._iter_unknown_literals(event)
         for column, value in self.parse_columns("set").items():
             operand, name = statement.assignments.get(column), self._get_model_name(column)
             if operand and is_sum(value, name) and operand.text != "sum":
                 yield f"The model adds to {column}, and the statement computes it otherwise."
 
+    def _iter_unknown_literals(self, event: Event) -> Iterator[str]:
+        statement = event.statement
+        for option, operands in (("values", statement.values), ("set", statement.assignments)):
+            for column, value in self.parse_columns(option).items():
+                if (
+                    self._is_enumeration(column)
+                    and get_literal(value)
+                    and event.has_other_value(operands.get(column))
+                ):
+                    yield f"Its value for {column} is not known to be {get_literal(value)}."
+        for test in statement.tests:
+            if self._is_enumeration(test.column) and any(map(event.has_other_value, test.operands)):
+                yield f"It compares {test.column} with a value that the model does not have."
+        keys = map(self._parser.parse_expression, list_texts(self.step, "key"))
+        for column, literal in zip(self.key_columns, map(get_literal, keys), strict=False):
+            actual = event.get_literal("values" if self.kind == "insert" else "where", column)
+            if literal and actual and normalize_literal(actual) != literal:
+                yield f"Its key has {actual} for {column}, and the model's has {literal}."
+
+    def _is_enumeration(self, column: str) -> bool:
+        """Spans have digests, which show only the names among the values of a column."""
+        return any(
+            self._table_binding.get_column_name(name) == column
+            and any(not literal.isdecimal() for literal in item.literals)
+            for name, item in self._table.columns.items()
+        )
+
     def _iter_unknown_insert_clauses(self, event: Event) -> Iterator[str]:
         if not event.statement.values:
             yield "It names no columns, so its key and its values were not compared."
+        for column, value in self.parse_columns("values").items():
+            is_default = get_literal(value) or format_term(value) == "fresh()"
+            if column not in event.statement.values and not is_default:
+                yield f"It omits {column}, to which the model gives a value."
         if (name := event.statement.conflict_constraint) and self._actual_table:
             index = self._actual_table.find_constraint(name, CONSTRAINT_KINDS)
             if index is None or set(index.columns) not in self._list_keys():

@@ -42,7 +42,7 @@ _ESCAPED_STRING = r"'(?:[^'\\]|\\.|'')*+'"
 _PATTERNS = {
     is_mysql: re.compile(_VARIABLE_PARTS.format(string=string), re.VERBOSE | re.DOTALL)
     for is_mysql, string in (
-        (True, _ESCAPED_STRING),
+        (True, rf"(?:\b[xXbBnN]|\b_\w+\s*)?{_ESCAPED_STRING}"),
         (False, rf"\b[eE]{_ESCAPED_STRING}|{_STANDARD_STRING}"),
     )
 }
@@ -212,27 +212,29 @@ class _UnsupportedError(Exception):
 
 def _iter_statements(tree: Any, derived_names: set[str]) -> Iterator[Statement]:
     """Yield the accesses of the queries that are nested in `tree`, and then its own."""
-    derived_names = derived_names | {cte.alias.lower() for cte in getattr(tree, "ctes", ())}
+    common_tables = tree.args["with_"].expressions if tree.args.get("with_") else ()
+    derived_names = derived_names | {item.alias.lower() for item in common_tables}
     queries = (exp.Select, exp.Insert, exp.Update, exp.Delete)
     if not isinstance(tree, (*queries, exp.SetOperation, exp.Subquery)):
         raise _UnsupportedError
     _check_clauses(tree)
+    target = tree.this and tree.this.find(exp.Table) if isinstance(tree, queries[1:]) else None
+    if isinstance(tree, queries[1:]) and not (target and target.name):
+        raise _UnsupportedError
     nodes = list(tree.walk(prune=lambda node: node is not tree and isinstance(node, queries)))[1:]
     tables = [
         node
         for node in nodes
         if isinstance(node, exp.Table)
         and not isinstance(node.parent, exp.Lock)
-        and node.name.lower() not in (*derived_names, "", "dual")
+        and node.name.lower() not in ("", "dual")
+        and (node.db or node is target or node.name.lower() not in derived_names)
     ]
     for node in nodes:
         if isinstance(node, queries):
             yield from _iter_statements(node, derived_names)
         elif isinstance(node, exp.Anonymous):
             yield from _iter_function_effects(node)
-    target = tree.this and tree.this.find(exp.Table) if isinstance(tree, queries[1:]) else None
-    if isinstance(tree, queries[1:]) and not target:
-        raise _UnsupportedError
     for table in tables:
         schema = table.db.lower()
         if table is target:
@@ -328,6 +330,10 @@ def _read_insert(tree: Any, table: exp.Table, row: list[Any]) -> Statement:
         return Statement(
             "insert", name, "ignore" if tree.args.get("ignore") else "fail", values=values
         )
+    # MySQL names the rejected row with an alias of `VALUES`.
+    for column in list(conflict.find_all(exp.Column)) if tree.expression else ():
+        if column.table and column.table == tree.expression.alias:
+            column.set("table", exp.to_identifier("excluded"))
     # MySQL ignores a conflict with `ON DUPLICATE KEY UPDATE id = id`.
     changes = [item for item in conflict.expressions if item.this != item.expression]
     keys, constraint = conflict.args.get("conflict_keys") or (), conflict.args.get("constraint")

@@ -43,6 +43,7 @@ class SpanRecord(msgspec.Struct, gc=False, eq=False):
     events: tuple[Event, ...]
     is_ignored: bool = False
     connection: str = ""
+    server: str = ""
     keys: dict[str, str] | None = None
     entry: Entry | None = None
     is_nested: bool = False
