@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.bug_cases import BUG_DIRECTORY, list_parameters
+from tests.support.models import REPOSITORY_ROOT
 from tests.support.runs import run_command
 
 CASE_DIRECTORIES = sorted(Path(__file__).with_name("gate_cases").iterdir())
@@ -187,6 +188,16 @@ def test_each_format_fails_for_an_invalid_base(tmp_path, format_name, expected_t
         result = run_command(*arguments, *options)
         has_failure = expected_text.replace(" ", "") in result.stdout.replace(" ", "")
         assert (result.returncode, has_failure) == (expected_code, expected_code == 3)
+
+
+def test_json_against_an_invalid_base_has_each_failure_as_a_regression(tmp_path):
+    (base_path := tmp_path / "base.yaml").write_text("service: {}")
+    edit_path = REPOSITORY_ROOT / "examples/double_charge.yaml"
+    arguments = "check", edit_path, "--base", base_path, "--jobs=1", "--format=json"
+    for options, expected_ids in (([], {"the model"}), (["--allow-weakened"], set())):
+        changes = json.loads(run_command(*arguments, *options).stdout)["comparison"]["changes"]
+        ids = {change["id"] for change in changes if change["is_regression"]}
+        assert ids == {"billing.charge/idempotency", *expected_ids}
 
 
 def test_invalid_base_hides_no_stronger_declaration(tmp_path):

@@ -59,6 +59,16 @@ def test_printed_address_shows_an_allowed_weakening_as_no_regression(service, pa
     expect(page.locator("tr", has_text="submission of mail")).to_contain_text("weakened")
 
 
+def test_page_with_another_base_does_not_pass_a_policy(service, page):
+    company = Company(service)
+    text = MODELS["mail"] + MEMBER.format("requires: {race_freedom: false}")
+    run_id = company.run_in_repository("submit", "mail", text, "--no-wait").stdout.strip()
+    result = company.run_in_repository("submit", "mail", text, "--base", run_id)
+    assert result.returncode == 3
+    page.goto(re.search(r"http://\S+", result.stderr)[0])
+    expect(page.locator("#title")).to_contain_text("1 regression")
+
+
 def test_links_of_the_status_page_lead_to_the_accepted_finding_and_name_what_is_pending(
     service, page
 ):
@@ -79,7 +89,7 @@ def test_status_page_names_a_held_publication_and_its_earlier_files(service, pag
     expect(page.get_by_text("The head keeps its earlier files.")).to_be_visible()
 
 
-def test_listing_does_not_pass_a_run_with_an_invalid_base(service):
+def test_listing_and_page_do_not_pass_a_run_with_an_invalid_base(service, page):
     api = Api(service.server.url, service.tokens["mail"])
     base_id = api.call("POST", "/v1/runs", {"files": {"a.yaml": "service: {}"}})[1]["id"]
     body = {"files": {"a.yaml": MODELS["orders"]}, "base": base_id}
@@ -90,6 +100,8 @@ def test_listing_does_not_pass_a_run_with_an_invalid_base(service):
         return next(run.get("gate") for run in runs if run["id"] == run_id)
 
     assert wait_until(get_gate) == "unknown"
+    page.goto(f"{service.server.url}/v1/runs/{run_id}/page")
+    expect(page.locator("#title")).to_contain_text("needs a review")
 
 
 def test_status_has_the_verdicts_of_the_long_run_after_a_request_during_the_outage(

@@ -7,7 +7,7 @@ from functools import cached_property
 import msgspec
 
 from retrycheck.model.intent import ONCE_PER_STEP
-from retrycheck.report.comparison.compare import MODEL_ID, compare_reports
+from retrycheck.report.comparison.compare import compare_reports
 from retrycheck.report.comparison.policy import compare_under_policy
 from retrycheck.report.comparison.rollouts import get_rollout
 from retrycheck.report.comparison.weakening import is_mark_applicable
@@ -32,16 +32,16 @@ from retrycheck.report.reading import (
     check_selection,
     get_operation_name,
 )
-from retrycheck.report.settings import INVALID_BASE_NOTICE, Outcome, ViewSettings
+from retrycheck.report.reviews import build_review_comparison, create_review_change
+from retrycheck.report.settings import Outcome, ViewSettings
 from retrycheck.schema.changes import CHANGE_KINDS, Change, Comparison
 from retrycheck.schema.findings import RootCause
 from retrycheck.schema.intent import get_effect_key
-from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport, Rollout
 from retrycheck.schema.summaries import Mark, OperationSummary
 
 _VERDICT_CHANGE_KINDS = ("worse", "new", "better", "incomplete")
-_PENDING_CAUSE = "its proofs can rest on the outdated files of a pending component"
+_REVIEW_SUFFIX = ", but the model needs a review"
 _OLD_BASE_NOTICE = "The base is the report of an earlier release, and lists no findings"
 
 
@@ -114,7 +114,7 @@ class ReportView(msgspec.Struct, dict=True):
     def list_summary_lines(self) -> list[str]:
         summary = format_summary(self.report.header)
         if self.comparison is None:
-            return [summary]
+            return [summary + _REVIEW_SUFFIX * self.settings.needs_review]
         notices = [] if self.comparison.base_has_findings else [_OLD_BASE_NOTICE]
         return [format_comparison_summary(self.comparison), summary, *notices]
 
@@ -150,8 +150,8 @@ class ReportView(msgspec.Struct, dict=True):
         """Return the bytes of the report, and with a base its `rollout` and its `comparison`."""
         blocks = self.report.iter_content()
         if self.comparison is None and self.settings.has_invalid_base:
-            changes = [item.change for item in self._review_items]
-            return append_members(blocks, msgspec.json.encode({"invalid_base": changes}))
+            comparison = build_review_comparison(self.report, self.settings)
+            return append_members(blocks, msgspec.json.encode({"comparison": comparison}))
         return append_members(blocks, self.encode_comparison()) if self.comparison else blocks
 
     def encode_comparison(self) -> bytes:
@@ -176,9 +176,7 @@ class ReportView(msgspec.Struct, dict=True):
         """The item that fails a report without a comparison, even if all of it is proven."""
         if self.comparison is not None or not self.settings.needs_review:
             return []
-        cause = INVALID_BASE_NOTICE if self.settings.has_invalid_base else _PENDING_CAUSE
-        change = Change(MODEL_ID, "weakened", True, None, None, (cause,), Location("", 1, 1))
-        return [create_change_item(change)]
+        return [create_change_item(create_review_change(self.settings))]
 
     def _list_change_items(self, change: Change) -> list[Item]:
         if change.kind in _VERDICT_CHANGE_KINDS and change.verdict is not None:

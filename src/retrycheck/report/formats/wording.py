@@ -48,6 +48,8 @@ _POLICY_ADVICE = (
     "Restore it, or get the approval that it names and run this again. The project has a policy, "
     "so --allow-weakened does not pass it."
 )
+_REVIEW_ADVICE = "Review the model, and pass --allow-weakened."
+_POLICY_REVIEW_ADVICE = "The project has a policy, so compare with its head."
 _READ_ONLY_CALLEE_ADVICE = (
     "Make the callee store and replay its result. If it only reads, add `bookkeeping: true` to "
     "the call instead. If the call has that, and the caller stores the first answer, model the "
@@ -77,7 +79,9 @@ class Note(NamedTuple):
 def iter_notes(view: ReportView, item: Item) -> Iterator[Note]:
     obligation = item.obligation
     if obligation is None:
-        if item.change is not None and item.change.is_regression:
+        if item.change is not None and view.comparison is None:
+            yield Note("help", _POLICY_REVIEW_ADVICE if view.settings.policy else _REVIEW_ADVICE)
+        elif item.change is not None and item.change.is_regression:
             yield Note("help", _POLICY_ADVICE if view.settings.policy else _WEAKENING_ADVICE)
         elif item.label in _LABEL_ADVICE:
             yield Note("help", _LABEL_ADVICE[item.label])

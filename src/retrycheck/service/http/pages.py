@@ -40,6 +40,7 @@ class PageRenderer:
         notices: tuple[str, ...],
         policy: RunPolicy | None,
         lacks_base_model: bool,
+        has_invalid_base: bool,
     ) -> web.Response:
         """`runs` holds a finished run, and optionally its finished base."""
         is_compressed = accepts_encoding(request, "gzip")
@@ -62,6 +63,7 @@ class PageRenderer:
             policy,
             allow_weakened,
             lacks_base_model,
+            has_invalid_base,
         )
         rendering = await self._renderers.render_page(call, [*pages, *base_pages])
         if rendering.error is not None:

@@ -37,6 +37,7 @@ def _render_page(call: RenderPage, pages: Sequence[Page], base_pages: Sequence[P
         policy=call.policy,
         allow_weakened=call.allow_weakened,
         lacks_base_model=call.lacks_base_model,
+        has_invalid_base=call.has_invalid_base,
     )
     view = create_lazy_view(*open_stored_reports(pages, base_pages), settings)
     content = b"".join(render_output(view, "html", Terminal(), is_verbose=False).blocks)

@@ -29,6 +29,7 @@ class RenderPage(msgspec.Struct, tag=True):
     policy: RunPolicy | None = None
     allow_weakened: bool = False
     lacks_base_model: bool = False
+    has_invalid_base: bool = False
 
 
 class JudgeRun(msgspec.Struct, tag=True):
