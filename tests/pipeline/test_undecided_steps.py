@@ -10,6 +10,7 @@ from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.rollouts import add_affected_ids, add_rollout, add_undecided_operations
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.schema.options import RunOptions
+from retrycheck.slices.results import create_unknown
 from tests.support.models import load_text
 from tests.support.reports import get_exit_code
 from tests.support.runs import InlineExecutor, render_model
@@ -45,6 +46,33 @@ SINGLE_SEND = (
 )
 
 
+COARSE_IDENTITY = """
+topics:
+  due: {fields: {reference: string}, identity: reference}
+externals:
+  carrier: {idempotency: by_key, once_per: reference}
+services:
+  orders:
+    operations:
+      place:
+        request: {fields: {order_id: string, customer_id: string}, identity: order_id}
+        steps: {publish: due, values: {reference: input.customer_id}}
+  shipping:
+    operations:
+      book: {subscribe: due, steps: [%s]}
+runtime:
+  operations:
+    shipping.book: {delivery: at_least_once}
+"""
+
+
+class LimitedExecutor(InlineExecutor):
+    async def run_check(self, task_key, task):
+        if task.slice.goal.property == "keeps_identity":
+            return create_unknown("limit", "The search reached a limit.")
+        return await super().run_check(task_key, task)
+
+
 async def run_beside_unfinished_base(base, edit, is_cancelled):
     """Do what a planner does if the cache has no check of `base`."""
     pipeline, cache, executor = Pipeline(), MemoryCache(), InlineExecutor()
@@ -77,3 +105,13 @@ def test_exit_code_is_that_of_complete_runs_or_incomplete(send, expected_code, i
     assert get_exit_code(render_model(edit).join_chunks(), finished_base) == expected_code
     report = asyncio.run(run_beside_unfinished_base(base, edit, is_cancelled))
     assert get_exit_code(report, finished_base) == (4 if is_cancelled else expected_code)
+
+
+def test_new_work_behind_an_unfinished_check_of_the_identity_is_no_pass():
+    steps = "", "{call: carrier, key: input.reference}"
+    base, edit = (load_text(COARSE_IDENTITY % step) for step in steps)
+    for is_cancelled, expected_code in ((False, 3), (True, 4)):
+        report = asyncio.run(run_beside_unfinished_base(base, edit, is_cancelled))
+        assert get_exit_code(report, render_model(base).join_chunks()) == expected_code
+    reports = (render_model(model, executor=LimitedExecutor()) for model in (edit, base))
+    assert get_exit_code(*(report.join_chunks() for report in reports)) == 3

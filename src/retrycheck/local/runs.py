@@ -188,7 +188,7 @@ class Runner:
             self.run_further_model, base, edit, self.options, report, base_report
         )
         if not report.is_complete:
-            _, undecided_names = _compare_unfinished_runs(edit, report, base_report)
+            _, undecided_names = _compare_unfinished_runs(edit, base, report, base_report)
             rollout = add_undecided_operations(rollout, base, undecided_names)
         return [add_rollout(report, rollout), base_report]
 
@@ -198,7 +198,10 @@ class Runner:
             controls = control, base_control = self.create_controls(2)
             skipping = skip_slow_checks(control, base_control, self.executor, self.cache)
             reports = await self.run_models([model, base], controls, skipping)
-            if not base_control.skipped_task_keys or _compare_unfinished_runs(model, *reports)[0]:
+            if (
+                not base_control.skipped_task_keys
+                or _compare_unfinished_runs(model, base, *reports)[0]
+            ):
                 self.skipped_task_keys.update(control.skipped_task_keys)
                 return reports
         return await self.run_models([model, base], self.create_controls(2))
@@ -239,7 +242,7 @@ async def _wait_until_planned(run: asyncio.Task[RenderedReport], control: RunCon
 
 
 def _compare_unfinished_runs(
-    edit: LoadedModel, report: RenderedReport, base: RenderedReport
+    edit: LoadedModel, base: LoadedModel, report: RenderedReport, base_report: RenderedReport
 ) -> tuple[bool, list[str]]:
     """Return whether the exit code is decided, and the operations whose weakenings are not."""
     # Few commands skip a check, so few import the comparison here.
@@ -247,9 +250,9 @@ def _compare_unfinished_runs(
     from retrycheck.report.comparison.compare import compare_reports
     from retrycheck.report.excerpts import open_excerpts
 
-    old, new = open_excerpts([base, report])
+    old, new = open_excerpts([base_report, report])
     comparison = compare_reports(old, new)
-    names = list(map_undecided_operations(comparison.changes, new, edit.model))
+    names = list(map_undecided_operations(comparison.changes, new, base.model, edit.model))
     has_disproof = any(change.is_disproof for change in comparison.changes)
     return has_disproof or (comparison.is_complete and not names), names
 

@@ -63,7 +63,7 @@ async def finish_needed_checks(
     changes = compare_reports(old, new).changes
     affected_ids, awaited_names = _measure_effect(changes, excerpts, None)
     # A later base may have finished these checks, and then lists no step that they expose.
-    undecided = map_undecided_operations(changes, new, edit.model)
+    undecided = map_undecided_operations(changes, new, base.model, edit.model)
     awaited_names = awaited_names.union(*undecided.values())
     for waits_for_all in (False, True):
         has_ended = control.is_cancelled or control.overdue_task_keys - control.skipped_task_keys

@@ -1,50 +1,89 @@
-"""Finds the weakenings that a comparison has only because a check is unfinished.
+"""Finds the edited steps of which only an unfinished check can tell whether a finding hides them.
 
-A report assumes the worst of such a check: that its sends repeat, and that it needs every premise.
-The steps that this exposes are a weakening only if the finished check still exposes them.
+A report assumes that the sends of such a check repeat, and that it needs every premise. The steps
+that this exposes are a weakening only if the finished check still exposes them. The report does not
+assume that a sender reuses an identity, which would expose every receiver.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
+from functools import cache, partial
 
 from retrycheck.model.declarations import Model, Operation
+from retrycheck.model.expressions import Constant, Fresh
+from retrycheck.model.linking.indexes import find_replaced_keys
 from retrycheck.report.comparison.hidden_steps import HAZARD_CAUSE, UNCHECKED_SEND_CAUSE
 from retrycheck.report.reading import LazyReport
 from retrycheck.report.references import get_input_key
-from retrycheck.rollout.operations import find_operation
+from retrycheck.rollout.operations import find_operation, map_work
 from retrycheck.rollout.routes import Routes, get_channel_of
 from retrycheck.schema.changes import Change
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 
-# For an operation with such a weakening, the operations with the unfinished checks.
+# For an operation with such a step, the operations with the unfinished checks.
 UndecidedOperations = Mapping[str, frozenset[str]]
 
 
 def map_undecided_operations(
-    changes: Iterable[Change], report: LazyReport, model: Model
+    changes: Iterable[Change], report: LazyReport, base: Model, edit: Model
 ) -> UndecidedOperations:
-    """`report` is that of `model`, and `changes` its comparison with a base."""
-    routes, candidates = Routes(model), dict[str, frozenset[str]]()
+    """`report` is that of `edit`, and `changes` its comparison with that of `base`."""
+    routes, candidates = Routes(edit), defaultdict[str, frozenset[str]](frozenset)
     for change in changes:
-        if (operation := find_operation(model, change.id)) is not None:
-            names = candidates.get(change.id, frozenset())
+        if (operation := find_operation(edit, change.id)) is not None:
             if any(UNCHECKED_SEND_CAUSE in cause for cause in change.causes):
-                names |= _collect_unchecked_senders(operation, routes, report)
+                candidates[change.id] |= _collect_unchecked_senders(operation, routes, report)
             if any(HAZARD_CAUSE in cause for cause in change.causes):
-                names |= frozenset(_iter_neighbors(operation, routes))
-            candidates[change.id] = names
+                candidates[change.id] |= frozenset(_iter_neighbors(operation, routes))
+    has_open_identity = cache(partial(_has_unfinished_check, report, suffix="keeps_identity"))
+    for operation in _iter_edited_workers(base, edit):
+        origins = _collect_identity_origins(operation, routes)
+        candidates[operation.name] |= frozenset(filter(has_open_identity, origins))
     return remove_finished_operations(candidates, report)
 
 
 def remove_finished_operations(
     undecided: UndecidedOperations, report: LazyReport
 ) -> UndecidedOperations:
-    def is_unfinished(name: str) -> bool:
-        obligations = report.find_obligations(name).values()
-        return any(item.check_cause in TRANSIENT_CAUSES for item in obligations)
-
+    is_unfinished = cache(partial(_has_unfinished_check, report))
     remaining = {key: frozenset(filter(is_unfinished, names)) for key, names in undecided.items()}
     return {key: names for key, names in remaining.items() if names}
+
+
+def _has_unfinished_check(report: LazyReport, name: str, suffix: str = "") -> bool:
+    """A check that is no requirement appears only as a blocker."""
+    for item in report.find_obligations(name).values():
+        checks = (item.id, item.check_cause), *((b.goal, b.cause) for b in item.blockers)
+        goals = (goal for goal, cause in checks if cause in TRANSIENT_CAUSES)
+        if any(goal.startswith(f"{name}/{suffix}") for goal in goals):
+            return True
+    return False
+
+
+def _iter_edited_workers(base: Model, edit: Model) -> Iterator[Operation]:
+    """Yield the new and the edited operations that do work."""
+    for name in find_replaced_keys(base.services, edit.services) & edit.services.keys():
+        for operation in edit.services[name].operations.values():
+            old = find_operation(base, operation.name)
+            is_edited = old is None or (old.topic, old.steps) != (operation.topic, operation.steps)
+            if is_edited and map_work(operation, edit):
+                yield operation
+
+
+def _collect_identity_origins(operation: Operation, routes: Routes) -> set[str]:
+    """Return the senders, and theirs as long as an identity comes from the input."""
+    senders, receivers, visited = set[str](), [operation], {operation.name}
+    for receiver in receivers:
+        channel = get_channel_of(receiver)
+        for sender, send in routes.list_sends(channel) if channel else ():
+            senders.add(sender.name)
+            values = (send.values.get(name) for name in receiver.input.identity)
+            is_forwarded = not all(isinstance(value, Constant | Fresh) for value in values)
+            if is_forwarded and sender.name not in visited:
+                visited.add(sender.name)
+                receivers.append(sender)
+    return senders
 
 
 def _iter_senders(operation: Operation, routes: Routes) -> Iterator[Operation]:

@@ -23,8 +23,9 @@ def iter_intent_issues(
         if is_own and _has_same_declaration(issue.operation, releases):
             others = [r.find_obligations(issue.operation).get(issue.goal) for r in reports]
             if all(item and not (item.findings or item.check_cause) for item in others):
-                finding = issue.finding and replace(issue.finding, target=issue.goal)
-                yield issue._replace(finding=finding)
+                # A question about a call has no execution.
+                finding = issue.finding if issue.finding and issue.finding.segments else None
+                yield issue._replace(finding=finding and replace(finding, target=issue.goal))
 
 
 def _has_same_declaration(name: str, releases: Releases) -> bool:
