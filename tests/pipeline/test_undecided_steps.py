@@ -1,6 +1,7 @@
 """An edit of a receiver waits for the check of its sender that the base has not finished."""
 
 import asyncio
+import json
 
 import pytest
 
@@ -11,8 +12,10 @@ from retrycheck.pipeline.rollouts import add_affected_ids, add_rollout, add_unde
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.schema.options import RunOptions
 from retrycheck.slices.results import create_unknown
+from tests.support.bug_cases import BUG_DIRECTORY
 from tests.support.models import load_text
 from tests.support.reports import get_exit_code
+from tests.support.rewrites import parse_document
 from tests.support.runs import InlineExecutor, render_model
 
 TEXT = """
@@ -115,3 +118,12 @@ def test_new_work_behind_an_unfinished_check_of_the_identity_is_no_pass():
         assert get_exit_code(report, render_model(base).join_chunks()) == expected_code
     reports = (render_model(model, executor=LimitedExecutor()) for model in (edit, base))
     assert get_exit_code(*(report.join_chunks() for report in reports)) == 3
+
+
+def test_check_that_only_an_unfinished_premise_led_to_is_not_that_of_the_base():
+    path = next(BUG_DIRECTORY.rglob("each_line_failure_refunds_order_fix.yaml"))
+    document = parse_document(path.read_text())
+    base = load_text(json.dumps(document))
+    document["services"]["orders"]["operations"]["place"]["steps"] = []
+    report = asyncio.run(run_beside_unfinished_base(base, load_text(json.dumps(document)), False))
+    assert get_exit_code(report, render_model(base).join_chunks(), "--allow-weakened") == 1

@@ -13,6 +13,7 @@ from retrycheck.model.declarations import Model, Operation
 from retrycheck.model.expressions import Constant, Fresh
 from retrycheck.model.linking.indexes import find_replaced_keys
 from retrycheck.report.comparison.hidden_steps import HAZARD_CAUSE, UNCHECKED_SEND_CAUSE
+from retrycheck.report.comparison.path_counts import INCOMPLETE_CHECK
 from retrycheck.report.reading import LazyReport
 from retrycheck.report.references import get_input_key
 from retrycheck.rollout.operations import find_operation, map_work
@@ -34,6 +35,8 @@ def map_undecided_operations(
         if (operation := find_operation(edit, change.id)) is not None:
             if any(UNCHECKED_SEND_CAUSE in cause for cause in change.causes):
                 candidates[change.id] |= _collect_unchecked_senders(operation, routes, report)
+            if any(INCOMPLETE_CHECK.format("") in cause for cause in change.causes):
+                candidates[change.id] |= {change.id, *routes.collect_downstream(operation)}
             if any(HAZARD_CAUSE in cause for cause in change.causes):
                 candidates[change.id] |= frozenset(_iter_neighbors(operation, routes))
     has_open_identity = cache(partial(_has_unfinished_check, report, suffix="keeps_identity"))

@@ -18,6 +18,7 @@ from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.summaries import OperationSummary
 
 BOOKKEEPING = "a `bookkeeping` mark"
+INCOMPLETE_CHECK = "an incomplete check of {}"
 KNOWN_FINDING = "a known or accepted finding of {}"
 
 _DEFAULT_REQUIREMENTS = ("idempotency", "race_freedom", "recoverability")
@@ -250,7 +251,7 @@ def _iter_exemptions(
         elif obligation is not None:
             targets += ((requirement, finding.target) for finding in obligation.findings)
             if obligation.check_cause is not None:
-                yield f"an incomplete check of {requirement}", ""
+                yield INCOMPLETE_CHECK.format(requirement), ""
             if is_below_default(level := obligation.requirement.level, name, operation):
                 yield f"the level {level}", ""
     for requirement, target in targets:

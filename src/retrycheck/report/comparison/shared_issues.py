@@ -92,8 +92,10 @@ class IssueComparer:
             shared = _unite_changes({g: item for g, item in shared.goals.items() if g != new.id})
         own = self._compare_goal(old, new, has_fault, moved_keys)
         changes = _join_changes([own.changes, shared.changes])
-        if has_changed_check and groups.by_goal:
-            # An unfinished check lists each blocker that it might have, so none of them is known.
+        is_open = old.check_cause in TRANSIENT_CAUSES and new.verdict != "proven"
+        if has_changed_check and (groups.by_goal or is_open):
+            # An unfinished check lists each blocker that it might have, and an unfinished premise
+            # leads to a check that does without it. So the base need not have either issue.
             changes.undecided.append(Issue(new.id, new.check_digest, None, "dependency"))
         if not INCOMPLETE_CAUSES.isdisjoint(causes | groups.causes):
             return changes, False
