@@ -12,6 +12,7 @@ import itertools
 from collections import Counter
 
 from benchmarks.company import Company, Edit, generate_company, iter_edits
+from benchmarks.company.assembly import remove_handlers
 from benchmarks.layers import measure_check
 from retrycheck.model.loader import LoadedModel, ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
@@ -19,7 +20,7 @@ from retrycheck.pipeline.rollouts import add_rollout, check_rollout
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.report.build import RenderedReport
 from retrycheck.report.comparison.compare import compare_reports
-from retrycheck.report.reading import LazyReport
+from retrycheck.report.reading import LazyReport, get_operation_name
 from retrycheck.schema.changes import WEAKENING_KINDS, Change
 from retrycheck.schema.options import RunOptions
 from retrycheck.slices.results import CheckTask, LocalResult
@@ -47,10 +48,14 @@ class Gate:
         executor = TaskExecutor(self)
         return await self._pipeline.run(loaded, OPTIONS, self._cache, executor, is_base=is_base)
 
-    async def run_base(self) -> None:
+    async def run_base(self) -> set[str]:
+        """Return the operations that keep an obligation from being proven."""
         self._base = self._loader.load(self._files, is_base=True)
         self._base_report = await self.run_model(self._base, is_base=True)
         print(f"the base: {self._base_report.summary}")
+        obligations = LazyReport(self._base_report.join_chunks()).unproven_obligations.values()
+        goals = (goal for o in obligations for goal in [b.goal for b in o.blockers] or [o.id])
+        return set(map(get_operation_name, goals))
 
     async def list_regressions(self, edit: Edit) -> list[Change]:
         loaded, base_report = self._loader.load(self._files | edit.changed_files), self._base_report
@@ -74,7 +79,10 @@ async def measure_gate(arguments: argparse.Namespace) -> None:
         has_bugs=not arguments.correct_base,
     )
     gate, outcomes = Gate(company, arguments.seconds), Counter[str]()
-    await gate.run_base()
+    # The generator also writes hazards that it has not seeded.
+    while (names := await gate.run_base()) and arguments.correct_base:
+        if not remove_handlers(company, names):
+            break
     edits = (e for e in iter_edits(company, arguments.seed) if e.kind not in UNLABELLED_KINDS)
     for index, edit in enumerate(itertools.islice(edits, arguments.edits)):
         new_bugs = dict(edit.seeded_bugs.items() - company.seeded_bugs.items())
@@ -109,7 +117,7 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=0.25)
     parser.add_argument("--wide-share", type=float, default=0.1)
     parser.add_argument("--edits", type=int, default=200)
-    parser.add_argument("--correct-base", action="store_true", help="no bug, and every fact")
+    parser.add_argument("--correct-base", action="store_true", help="remove what is not proven")
     parser.add_argument("--seconds", type=float, default=120, help="the budget of each check")
     asyncio.run(measure_gate(parser.parse_args()))
 

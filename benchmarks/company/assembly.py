@@ -165,6 +165,31 @@ def generate_company(seed: int, scale: float = 1, **options: Any) -> Company:
     return Company(topics, wide_topics, services, catalog, files, seeded_bugs)
 
 
+def remove_handlers(company: Company, names: set[str]) -> bool:
+    """Remove the handlers `names` and their callers. Return whether `company` had any."""
+    handlers = {f"{s.name}.{h.name}": (s, h) for s in company.services for h in s.handlers}
+    removed = names & handlers.keys()
+    while callers := {
+        name
+        for name, (_, handler) in handlers.items()
+        if name not in removed
+        and any(s.get("call") in removed for s in iter_fragment_steps(handler))
+    }:
+        removed |= callers
+    for service, handler in map(handlers.__getitem__, removed):
+        service.handlers = [other for other in service.handlers if other is not handler]
+        company.files.update(render_service_files(service))
+    for topic in company.topics:
+        topic.publish_order = None
+    _declare_publish_orders(company.topics, company.services)
+    for topic in company.topics:
+        company.files.update(render_topic_files(topic))
+    company.services[:] = [service for service in company.services if service.handlers]
+    for callees in company.catalog.callees.values():
+        callees[:] = [callee for callee in callees if callee.name not in removed]
+    return bool(removed)
+
+
 def _remove_bugs(service: Service) -> None:
     for item in (*service.handlers, *service.wide_aggregates, *service.saga_roles):
         item.bug = None

@@ -148,8 +148,6 @@ class RolloutCheck:
         confirmer = Confirmer(releases, self.mixed.model)
         executed = {(issue.goal, issue.key) for issue in issues if issue.finding}
         notes: dict[object, str] = {}
-        for issue in iter_intent_issues(issues, reports[1:], releases):
-            failures[lowered[next(attributor.iter_involved(issue))].subject].issues.append(issue)
         rekeyed = collect_rekeyed_externals(lowered.values())
         for issue in issues:
             is_repeated = issue.finding is None and (issue.goal, issue.key) in executed
@@ -167,6 +165,8 @@ class RolloutCheck:
                 if is_restated or confirmer.is_unconfirmed(issue, new.has_duplicate(issue)):
                     issue = issue._replace(finding=None, is_certain=False)
                 failures[subject].issues.append(issue)
+        for issue in iter_intent_issues(issues, reports[1:], releases):
+            failures[lowered[next(attributor.iter_involved(issue))].subject].issues.append(issue)
         # What blocks an obligation adds nothing to an execution that violates it.
         failed_ids = {
             i.obligation.id for item in failures.values() for i in item.issues if i.finding

@@ -85,23 +85,29 @@ class IssueComparer:
         old_causes, causes = ({issue.cause for issue in iter_issues(each)} for each in (old, new))
         has_fault = not TRANSIENT_CAUSES.isdisjoint(old_causes | old_groups.causes)
         shared = self._get_list_changes(new, old_groups, groups, has_fault)
-        has_changed_check = self._has_changed_check(old_groups, groups) or (
-            old.check_cause in TRANSIENT_CAUSES and old.check_digest != new.check_digest
-        )
         if new.id in shared.goals:
             shared = _unite_changes({g: item for g, item in shared.goals.items() if g != new.id})
         own = self._compare_goal(old, new, has_fault, moved_keys)
         changes = _join_changes([own.changes, shared.changes])
-        is_open = old.check_cause in TRANSIENT_CAUSES and new.verdict != "proven"
-        if has_changed_check and (groups.by_goal or is_open):
-            # An unfinished check lists each blocker that it might have, and an unfinished premise
-            # leads to a check that does without it. So the base need not have either issue.
-            changes.undecided.append(Issue(new.id, new.check_digest, None, "dependency"))
         if not INCOMPLETE_CAUSES.isdisjoint(causes | groups.causes):
             return changes, False
         self._resolved |= shared.resolved
         self._resolved[id(own.resolved)] = own.resolved
         return changes, bool(own.resolved or shared.resolved)
+
+    def has_doubtful_issues(self, old: ObligationReport, new: ObligationReport) -> bool:
+        """Tell whether `old` may have the issues of `new` only because a check is unfinished.
+
+        Such a check lists each blocker that it might have, and an unfinished premise leads to a
+        check that does without it. Both are harmless while the edit has the same unfinished checks.
+        """
+        is_open = old.check_cause in TRANSIENT_CAUSES
+        if not (new.blockers or (is_open and new.verdict != "proven")):
+            return False
+        groups = self._get_groups(old.blockers, True), self._get_groups(new.blockers, False)
+        return (is_open and old.check_digest != new.check_digest) or self._has_changed_check(
+            *groups
+        )
 
     def _group_blockers(self, blockers: _Blockers, is_old: bool) -> _Groups:
         groups = defaultdict[str, _Blockers](tuple)
