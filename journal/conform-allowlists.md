@@ -28,6 +28,7 @@ The trace reader took from a parsed statement the parts that it compared, and dr
 Random migrations on PostgreSQL 15 and MySQL 9 are compared with the definitions that the database then shows (`test_real_migrations.py`).
 The first 200 to 300 seeds of each found six faults that no reading had: the default name of an index with a repeated column, a domain's `NOT NULL` after a change of type, a copy
 that took the table's later collation, and three of the order of actions within one `ALTER TABLE`. The reader had applied actions in their written order, which neither database does.
+800 further seeds on each then found one more each: a copied index is named after its column's first name, and MySQL can have a check and an index of one name. 13 of those 1,600 histories ended as unverified.
 
 ## Left
 

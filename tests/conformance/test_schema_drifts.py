@@ -63,6 +63,12 @@ CASES = {
         "ALTER TABLE p RENAME TO payments; DROP INDEX IF EXISTS p_order_id_idx;",
         MISSING,
     ),
+    "copied index of a renamed column": (
+        f"{KEYED.replace('order_id', 'id')}{ALTER} RENAME id TO order_id;"
+        "CREATE TABLE p (LIKE payments INCLUDING ALL); DROP TABLE payments;"
+        f"ALTER TABLE p RENAME TO payments; {ALTER} DROP CONSTRAINT IF EXISTS p_id_key;",
+        MISSING,
+    ),
     "owner first": (KEYED + DROP.replace(" DROP", " OWNER TO CURRENT_USER, DROP"), MISSING),
     "local search path": (
         f"{TABLE} CREATE SCHEMA archive; BEGIN; SET LOCAL search_path TO archive;"
@@ -229,6 +235,11 @@ MYSQL = OUTBOX + KEYED.replace("payments", "`payments`").replace(");", ") COLLAT
             f"{MYSQL} DROP INDEX order_id ON payments;"
             f"CREATE PROCEDURE p() BEGIN IF 1 THEN SELECT 1; END IF; {INDEX} END;",
             "missing-unique-index",
+        ),
+        (
+            f"{MYSQL}{ALTER} ADD CONSTRAINT coupon CHECK (amount > 0);"
+            f"{ALTER} DROP CONSTRAINT coupon;",
+            "statement-not-understood",
         ),
         (f"SET default_storage_engine=MyISAM; {MYSQL}", "statement-not-understood"),
         (f"{MYSQL} CREATE EVENT e ON SCHEDULE EVERY 1 DAY DO DELETE FROM payments;", "trigger"),

@@ -151,7 +151,7 @@ class SqlTable:
 
     def iter_default_names(self, item: Constraint, is_mysql: bool) -> Iterator[str]:
         for number in itertools.count():
-            parts = item.name_parts or item.columns
+            parts = item.name_parts
             if is_mysql and item.kind in ("foreign", "check"):
                 yield f"{self.name}_{'chk' if item.kind == 'check' else 'ibfk'}_{number + 1}"
                 continue
@@ -199,6 +199,7 @@ class Catalog:
     def add_constraint(self, table: SqlTable, constraint: Constraint, suffix: str) -> None:
         """`suffix` ends the name that PostgreSQL gives to a constraint without one."""
         constraint.suffix = suffix
+        constraint.name_parts = constraint.name_parts or list(constraint.columns)
         if constraint.kind == "primary":
             constraint.name = "primary" if self.is_mysql else constraint.name
             for name in constraint.columns:
