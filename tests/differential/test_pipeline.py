@@ -5,7 +5,6 @@ RETRYCHECK_MODEL_COUNT and RETRYCHECK_SEED select a longer or another sample.
 
 import copy
 import itertools
-import os
 import random
 
 import pytest
@@ -33,7 +32,7 @@ from tests.support.random_models import (
     generate_random_model,
     remove_random_facts,
 )
-from tests.support.random_slices import list_seed_batches
+from tests.support.random_slices import IS_LONG_MODE, list_seed_batches
 from tests.support.runs import check_task, get_verdicts, run_model
 
 EDIT_COUNT = 5
@@ -42,7 +41,8 @@ FEATURES = INTERPRETER_FEATURES - {"PrefixRead"}
 
 seed_batches = pytest.mark.parametrize(
     "seeds",
-    list_seed_batches(64),
+    # The long mode skips a test whose model reaches a limit, which must not skip other seeds.
+    list_seed_batches(64, batch_size=1 if IS_LONG_MODE else 8),
     ids=str,
 )
 
@@ -72,7 +72,7 @@ def run_document(document, **options):
     report = run_model(load_document(document), **options)
     assert not [o.reason for o in report.obligations if o.cause in TRANSIENT_CAUSES]
     limits = [o.reason for o in report.obligations if o.cause == "limit"]
-    if limits and "RETRYCHECK_MODEL_COUNT" in os.environ:
+    if limits and IS_LONG_MODE:
         pytest.skip(f"a model of the long mode reached a limit: {limits[0]}")
     assert not limits
     return report

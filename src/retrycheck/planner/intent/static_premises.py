@@ -23,6 +23,7 @@ from retrycheck.premises.sent_values import (
     list_influencing_operations,
 )
 from retrycheck.premises.static_premises import get_result_premise
+from retrycheck.slices.values import Hazard
 
 
 def collect_value_premises(
@@ -65,17 +66,45 @@ def _compute_call_values(plan: ServicePlan, call: ExternalCall, value: Expressio
 
 
 def add_model_premises(view: RunView, verdict: IntentVerdict) -> IntentVerdict:
-    """A search does not cover an operation whose real steps can differ from the checked ones."""
-    plans = {name: view.get_plan(name) for name in verdict.scope.operations if verdict.check}
+    """A search does not cover an operation whose real steps can differ from the checked ones.
+
+    Nor does its cut cover a call that is refused because another service has taken its key.
+    """
+    names = list(verdict.scope.operations)
+    if verdict.cut and verdict.goal.flow and verdict.goal.flow.final_state:
+        names += sorted(verdict.cut.operations.keys() - names)
+        for name in names:
+            names += sorted(set(view.get_profile(name).footprints[name].callees).difference(names))
+    plans = {name: view.get_plan(name) for name in names if verdict.check}
     premises = {
         get_premise(hazard.kind, plan.profile.footprints[name].input_channel, hazard.target, name)
         for name, plan in plans.items()
         for hazard in plan.context.hazards
-        if (hazard.operation, hazard.kind) == (name, "runs_as_modelled")
+        if hazard.operation == name and _escapes_search(view, verdict, hazard)
     }
     if not (statuses := decide_static_premises(view, premises)):
         return verdict
     return dataclasses.replace(verdict, premises=verdict.premises | statuses)
+
+
+def _escapes_search(view: RunView, verdict: IntentVerdict, hazard: Hazard) -> bool:
+    """Only a final state notices a call that fails for good. The cut keeps all counted keys."""
+    if hazard.kind == "runs_as_modelled":
+        return hazard.operation in verdict.scope.operations
+    flow = verdict.goal.flow
+    if hazard.kind != "separates_keys" or flow is None or not flow.final_state:
+        return False
+    external = view.get_plan(hazard.operation).context.externals[hazard.target]
+    calls = view.list_calls(hazard.target)
+    return (
+        external.idempotency == "by_key"
+        and external.on_mismatch != "replay"
+        and any(call.step.values for call in calls)
+        and any(
+            call.operation == hazard.operation and verdict.goal.name not in call.counted_flows
+            for call in calls
+        )
+    )
 
 
 def decide_static_premises(
