@@ -60,7 +60,7 @@ A second independent test, by a model, found eleven faults in the first two vers
 - A server that no backup, snapshot or started log has ever listed, or that was down for over an hour and then ran alone. The surviving disks have the same bytes with and without its writes.
 - A snapshot that is put back with a new timeline under synchronous replication, while a server is cut off and the only other one dies. That server sees an ordinary failover. The same holds for two old disks of the replicated store,
   unless a log knows a later count: then the wait has no timeout.
-- A PostgreSQL that silently stops waiting for its standby reports the same settings as one that waits. To assume the worst would need an operator after each failover that kills a server.
+- The standby of a PostgreSQL that stops waiting for it never learns that. A server that [has seen it](bug-fallback-to-asynchronous-commits.md) waits after the failover, but no other can. To assume the worst would need an operator after each failover that kills a server.
 - A server of 0.1.0 that starts after a policy was set ignores it, and the first build ignores the scopes of tokens. `set-policy` refuses while one runs, but no row changes what their code reads.
 - A run that two tables lose together leaves no trace in the store. Only a comparison with every log finds it, which a request cannot wait for.
 - After `accept-loss`, a returning log cannot restore its heads: later publications were decided without them. Its publications are [replayed](bug-returning-log-lacked-publications.md) instead.

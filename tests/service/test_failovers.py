@@ -2,10 +2,12 @@
 
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
 
+from retrycheck.service.storage.acknowledgements.keeper import CHECK_INTERVAL_SECONDS
 from tests.service.test_lost_commits import AsynchronousPair, wait_for_refused_start
 from tests.support.acknowledged_writes import (
     RUN,
@@ -119,6 +121,55 @@ def test_server_does_not_return_to_a_former_primary(pair, is_restarted):
     run_id = call_until_available(api.call, "POST", "/v1/runs", body)[1]["id"]
     sql = f"SELECT count(*) FROM runs WHERE id = '{run_id}'"
     assert (pair.primary.query(sql), pair.standby.query(sql)) == ([(0,)], [(1,)])
+
+
+class UnnoticedLossError(Exception):
+    pass
+
+
+def set_synchronous_standbys(server, names):
+    server.query(f"ALTER SYSTEM SET synchronous_standby_names = '{names}'")
+    server.query("SELECT pg_reload_conf()")
+    wait_until(lambda: server.query("SHOW synchronous_standby_names") == [(names,)])
+
+
+def test_failover_after_a_fallback_to_asynchronous_commits_awaits_a_dead_server(pair):
+    verify_failover_after_fallback(pair, is_paused=False)
+
+
+@pytest.mark.xfail(strict=True, raises=UnnoticedLossError, reason="only the dead server saw it")
+def test_server_that_was_paused_during_the_fallback_awaits_a_dead_server(pair):
+    verify_failover_after_fallback(pair, is_paused=True)
+
+
+def verify_failover_after_fallback(pair, is_paused):
+    first, second = pair.servers
+    set_synchronous_standbys(pair.primary, "*")
+    count_keepers = "SELECT count(*) FROM log_keepers WHERE timeline {} ''".format
+    wait_until(lambda: pair.primary.query(count_keepers("=")) == [(2,)])
+    writes = AcknowledgedWrites(pair.deployment, first)
+    # The second server has checked the store, and knows that it is synchronous.
+    writes.write_runs(second, 1)
+    time.sleep(3 * CHECK_INTERVAL_SECONDS)
+    second.process.send_signal(signal.SIGSTOP if is_paused else signal.SIGCONT)
+    pair.stop_replication()
+    set_synchronous_standbys(pair.primary, "")
+    wait_until(lambda: pair.primary.query(count_keepers("<>")) == [(2 - is_paused,)])
+    (run_id,) = writes.write_runs(first, 1)
+    kill_process_tree(first.process.pid)
+    pair.fail_over()
+    second.process.send_signal(signal.SIGCONT)
+    api = Api(second.url, writes.token)
+
+    def read_decision():
+        status, reply = api.call("GET", "/v1/runs")
+        return (status == 200 or reply["code"] == "data_lost") and reply
+
+    if "runs" in (reply := wait_until(read_decision)):
+        assert run_id not in [run["id"] for run in reply["runs"]]
+        raise UnnoticedLossError
+    pair.start_server(0, predecessor=first)
+    writes.verify_writes(second)
 
 
 def test_servers_fill_a_new_postgres_after_a_failover(tmp_path):

@@ -117,9 +117,12 @@ class InstanceCheck:
 
         `remembered` are the servers in the checkpoint of the log.
         """
-        keepers = state.keepers | {
-            keeper.server_id: keeper for keeper in self._list_further_keepers(state, remembered)
-        }
+        further = self._list_further_keepers(state, remembered)
+        if self._has_lossy_failover(state, remembered):
+            # The standby can also lack the news that the primary had stopped waiting for it.
+            synchronous = (k for k in state.keepers.values() if not (k.timeline or k.is_stopped))
+            further += (_mark_keeper(keeper, state) for keeper in synchronous)
+        keepers = state.keepers | {keeper.server_id: keeper for keeper in further}
         unchecked = state._replace(keepers=keepers).list_unchecked_keepers()
         awaited = [keeper for keeper in unchecked if not self._is_checked(keeper, state)]
         restarted = [keeper for keeper in awaited if not state.is_replaced(keeper)]
@@ -133,6 +136,11 @@ class InstanceCheck:
             self._trusted_state, self._wait_start_time = state, None
         return state._replace(keepers=keepers)
 
+    def _has_lossy_failover(self, state: StoreState, remembered: Collection[Keeper]) -> bool:
+        """Return whether this log last saw asynchronous commits on another timeline."""
+        own = (keeper for keeper in remembered if keeper.directory_id == self._directory_id)
+        return any(keeper.timeline not in ("", state.timeline) for keeper in own)
+
     def _list_further_keepers(
         self, state: StoreState, remembered: Collection[Keeper]
     ) -> list[Keeper]:
@@ -140,7 +148,7 @@ class InstanceCheck:
         absent = _list_absent_keepers(remembered, state)
         absent = [keeper for keeper in absent if keeper.store_instance not in ("", state.instance)]
         own = [keeper for keeper in remembered if keeper.directory_id == self._directory_id]
-        has_lossy_failover = any(keeper.timeline not in ("", state.timeline) for keeper in own)
+        has_lossy_failover = self._has_lossy_failover(state, remembered)
         if any(map(state.is_replaced, state.keepers.values())) or (
             has_lossy_failover and self._trusted_state
         ):
