@@ -44,6 +44,7 @@ beside an entry holds its experiment or its losing design.
 - [An optional field that nothing uses](unused-optional-fields.md)
 - [The cost of resuming a check](cost-of-resumptions.md)
 - [Where the time goes in independently written companies](independent-companies.md)
+- [Edits that change nothing](edits-that-change-nothing.md)
 
 ## The language
 
@@ -117,6 +118,7 @@ beside an entry holds its experiment or its losing design.
 - [What the fixes of wrong proofs cost](cost-of-the-fixes.md)
 - [Another spelling of a statement hid faults](folded-statements.md)
 - [Cuts that most edits repeat](repeated-cuts.md)
+- [`conform` reads against allowlists](conform-allowlists.md)
 
 ## Reports, the gate and projects
 
@@ -158,6 +160,7 @@ beside an entry holds its experiment or its losing design.
 - [The slowest answers under faults](stalls-under-faults.md)
 - [Outdated results and releases](outdated-results-and-releases.md)
 - [Deadlines and memory are enforced from outside](enforced-deadlines.md)
+- [One fault at peak load, and a soak](faults-at-peak-load.md)
 
 ## The partitioned search
 
@@ -475,6 +478,7 @@ beside an entry holds its experiment or its losing design.
 - [A comparison of strings in a resent call gave no verdict](bug-string-order-in-resent-call.md)
 - [`+1` and `attempt` load as constants](bug-typed-increment-and-attempt-are-constants.md)
 - [A repeated check that ended early crashed its run](bug-unfinished-minimization-crashes-the-run.md)
+- [Bug: an edit of a receiver passed while the check of its sender was unfinished](bug-unfinished-sender-passes-receiver.md)
 - [A wait outlasted the retry window of its workflow](bug-wait-outlasts-retry-window.md)
 - [An operation with the wrong lock dropped out of `serialization`](bug-wrong-lock-name-is-no-peer.md)
 
@@ -486,13 +490,16 @@ beside an entry holds its experiment or its losing design.
 - [Bug: an approval passed a rollout that was never checked](bug-approval-skips-rollout.md)
 - [Bug: an approval covered other tiers, later receivers and unfinished checks](bug-approvals-cover-too-much.md)
 - [A cancelled run had a weakening that its complete run lacks](bug-cancelled-run-has-more-hazards.md)
+- [A documented CI job passed because it found no base](bug-ci-job-passes-without-base.md)
 - [Passwords, closed pipes, the GitLab label, and what `audit` and a proof omitted](bug-command-messages.md)
 - [A token exceeded its component](bug-component-scope.md)
 - [`conform` accepts a session lock of another connection](bug-conform-accepts-foreign-lock.md)
 - [`conform` accepts an index that merges keys or enforces nothing](bug-conform-accepts-unfit-index.md)
+- [`import` drafts a topic that does not load](bug-conform-draft-of-differing-enumerations.md)
 - [`conform` drops the effects of some queries](bug-conform-drops-query-effects.md)
 - [The annotations and the SARIF of `conform` miss their files](bug-conform-formats-miss-locations.md)
 - [`retrycheck_otel` records transactions that do not exist, and misses others' ends](bug-conform-helper-misses-transactions.md)
+- [`retrycheck_otel` records commits that failed, and omits some that happened](bug-conform-helper-records-wrong-commits.md)
 - [`conform` ignores code that changes a table from elsewhere](bug-conform-ignores-indirect-writers.md)
 - [`conform` does not compare the key of an insert](bug-conform-ignores-insert-key.md)
 - [`conform` never compares the table of an outbox](bug-conform-ignores-outbox-table.md)
@@ -507,9 +514,12 @@ beside an entry holds its experiment or its losing design.
 - [`conform` skips a forward migration](bug-conform-skips-forward-migration.md)
 - [An `int` conforms with a timestamp or a `real`](bug-conform-skips-other-types.md)
 - [`conform` compares only one of two messages with one name](bug-conform-skips-second-message.md)
+- [`conform` skips the clauses and spans that it does not know](bug-conform-skips-unknown-clauses.md)
+- [`conform` skips the parts of a schema that it does not know](bug-conform-skips-unknown-schema-parts.md)
 - [`conform` credits an isolation level that the database ignores](bug-conform-trusts-void-isolation.md)
 - [A converted base report switched off the test for weakenings](bug-converted-base-report.md)
 - [A copy adds trusted members to another component's declaration](bug-copy-adds-trusted-members.md)
+- [Bug: a copy kept a trusted member that its owner had removed](bug-copy-keeps-removed-mark.md)
 - [Edits passed behind a known hazard, a known duplicate or an exempt send](bug-edit-behind-hazard-or-exempt-send.md)
 - [An edit of a correct step passed behind a known finding](bug-edit-behind-known-finding.md)
 - [`pull --run ''` printed a traceback](bug-empty-run-identifier.md)
@@ -525,6 +535,7 @@ beside an entry holds its experiment or its losing design.
 - [Bug: the gate passed deleted work and lost protections](bug-gate-passes-deleted-work.md)
 - [Gate renames](bug-gate-renames.md)
 - [The GitHub jobs expose the publishing token, and miss two events](bug-github-jobs-miss-events.md)
+- [Bug: another literal or an inverted test deleted work, and passed the gate](bug-literal-disables-work.md)
 - [Bug: a further case in a long `match` crashed the gate](bug-long-match-crashes-gate.md)
 - [The model's hash, and the reports of earlier releases](bug-model-hash.md)
 - [A new publisher, or the holder of a fact, weakened the checks of another component](bug-new-publisher-takes-over.md)
@@ -534,6 +545,7 @@ beside an entry holds its experiment or its losing design.
 - [One pending user of a shared procedure blocks every team](bug-pending-procedure-user-blocks-all.md)
 - [A subscriber in pending files was not seen](bug-pending-subscriber-unseen.md)
 - [A third pending component blocks a pair](bug-pending-third-blocks-pair.md)
+- [A publication from outside its repository restored an earlier commit](bug-publication-without-its-repository.md)
 - [A known duplicate or hazard hid new work](bug-receiver-behind-known-duplicate.md)
 - [A new type that an operation sends to itself passed the gate](bug-release-sends-new-type-to-itself.md)
 - [A plain rename failed the gate beside an unknown](bug-rename-beside-unknown.md)
@@ -542,11 +554,13 @@ beside an entry holds its experiment or its losing design.
 - [The report showed wrong verdicts and counts](bug-report-display.md)
 - [Bug: the rollout missed a merged pool, a switched topic of dead letters, and literals against a report](bug-rollout-misses-pools-and-dead-letters.md)
 - [The rollout check crashed on a workflow whose history changes its key](bug-rollout-of-two-histories.md)
+- [Bug: a rollout checked no flow and no `once_per`, and an old opt-out disabled it](bug-rollout-skips-flows.md)
 - [A component takes a reserved service in two publications](bug-service-taken-by-a-table.md)
 - [Bug: a check that did not finish hid its dependencies, and an accepted finding](bug-skipped-check-hides-dependencies.md)
 - [One step was taken for another](bug-step-pairing.md)
 - [The test of a submission's base fails after another test of its file](bug-test-of-a-base-depends-on-test-order.md)
 - [The token of one component could block the publications of another](bug-token-blocks-other-components.md)
+- [Bug: the blockers of an unfinished check of the base counted as known](bug-unfinished-base-lists-more-blockers.md)
 - [An unreachable copy of an update failed the gate](bug-unreachable-copy-creates-rows.md)
 - [An upgrade invalidates a head](bug-upgrade-invalidates-head.md)
 - [Bug: a valid component stayed pending, and a used key ignored the revision](bug-valid-component-stays-pending.md)
@@ -578,6 +592,7 @@ beside an entry holds its experiment or its losing design.
 - [Three stalls of the service that stay open](bug-open-service-stalls.md)
 - [The collapse under overload](bug-overload-collapse.md)
 - [A partitioned leaf at a kernel limit dropped the rest of its task](bug-partitioned-limit-drops-cubes.md)
+- [A partitioned search ignored its limit, and then called it a fault](bug-partitioned-search-ignored-its-limit.md)
 - [A paused compilation of the kernel blocked every other process](bug-paused-compilation-blocks-checks.md)
 - [The number of closed pending sockets depended on timing](bug-pending-socket-test-depends-on-timing.md)
 - [Planner replaced for ever](bug-planner-replaced-for-ever.md)
@@ -624,6 +639,7 @@ beside an entry holds its experiment or its losing design.
 - [etcd 3.6 refuses both names of an option](bug-etcd-refuses-both-option-names.md)
 - [A promotion that always fails blocks a cold start](bug-failed_promotion_blocks_store.md)
 - [A failover did not wait for a log with later writes](bug-failover-did-not-await-a-log.md)
+- [A server forgot that PostgreSQL had fallen back to asynchronous commits](bug-fallback-to-asynchronous-commits.md)
 - [Damage to a file that PostgreSQL reads once](bug-files-read-once-hide-damage.md)
 - [Flipped bit stops queue](bug-flipped-bit-stops-queue.md)
 - [A flipped bit in `blobs.is_pinned` hides an intact file](bug-flipped-pin-flag-hides-file.md)
