@@ -37,6 +37,7 @@ ignored-row: {model: bugs/races/work_beside_ignored_miss/message_for_absent_row_
 lagging-read: {model: bugs/dependencies/stale_query_loses_shipment/old_value_is_sent_bug, obligation: shop.put/recoverability}
 large-expression: {model: bugs/races/work_beside_ignored_miss/ignored_flag_bug, obligation: app.h/race_freedom, rewrite: lengthen_conditions}
 late-closure: {model: bugs/races/conditional_write_variants/delete_as_check_bug, obligation: invites.accept/race_freedom}
+late-compensation: {model: bugs/lost_work/late_call_after_compensation/void_before_charge_bug, obligation: freight.book/recoverability}
 late-copy: {model: bugs/dependencies/resend_outlives_retention/guard_for_each_request_bug, obligation: gateway.send/idempotency}
 late-input: {model: bugs/lost_work/paid_after_expiry/deposit_bug, obligation: space.confirm/recoverability}
 late-release: {model: bugs/races/reply_deletes_next_lock/unlock_by_reply_without_owner_bug, obligation: deploy.start/race_freedom}

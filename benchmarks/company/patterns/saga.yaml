@@ -5,7 +5,7 @@ operations:
     request: {fields: {${key}: string}, identity: ${key}}
     steps:
       - {call: port_community, key: [${service}_${name}_hold, input.${key}], values: {action: hold}, as: space}
-      - call: card_processor
+      - call: carrier_network
         key: [${service}_${name}_charge, input.${key}]
         on_timeout: []
         reconciles: true

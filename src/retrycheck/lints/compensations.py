@@ -173,12 +173,12 @@ def _iter_call_pairs(profile: ServiceProfile, name: str) -> Iterator[tuple[Call,
                 isinstance(forward, Call)
                 and forward.calls_operation
                 and forward.target != get_step_target(step)
-                and _can_follow_timeout(profile.get_data_flow(name), forward, step)
+                and can_follow_timeout(profile.get_data_flow(name), forward, step)
             ):
                 yield forward, step
 
 
-def _can_follow_timeout(flow: DataFlow, forward: Call, compensation: Publish | Call) -> bool:
+def can_follow_timeout(flow: DataFlow, forward: Call, compensation: Step) -> bool:
     if forward.on_timeout is None:
         return False
     if compensation in iter_steps(forward.on_timeout):

@@ -7,21 +7,34 @@ held.
 
 A member counts if only the operation changes the cell, and it is routed by parts of the row's key
 to a pool with `concurrency: 1` and `handoff: exclusive`. Neither stops a callee whose caller has
-given up, so such a proof lists the assumption that none writes late.
+given up, so each callee that writes for the two needs `late_calls: excluded`.
 """
 
-import functools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from itertools import chain
 from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import AccessAnalysis, Cell, CellWrite, locate_lock
+from retrycheck.analysis.footprints import Footprint
 from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.lints.projections import has_early_snapshot
+from retrycheck.lints.required_facts import require_facts
 from retrycheck.model.expressions import InputField
-from retrycheck.model.steps import Call, PrefixRead, Read, Step, Write, get_step_target
+from retrycheck.model.steps import (
+    Call,
+    Lock,
+    PrefixRead,
+    Read,
+    Step,
+    Transaction,
+    Write,
+    get_step_target,
+    iter_steps,
+)
 from retrycheck.model.type_channels import remove_type_suffixes
 from retrycheck.relations.index import Relations
-from retrycheck.schema.facts import Fact, FactPath, FactValue, KeyFields
+from retrycheck.relations.skipped_work import can_do_work
+from retrycheck.schema.facts import FactPath, FactValue, KeyFields
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.routing_keys import find_nullable_field
 from retrycheck.slices.values import Hazard
@@ -49,18 +62,13 @@ def check_section(
     `target` defaults to that of `section.work`.
     """
     analysis, reader, _, work = section
-    hazard = functools.partial(
-        Hazard, analysis.operation.name, "repeats_test", target or get_step_target(work)
-    )
+    name = analysis.operation.name
+    hazard = Hazard(name, "repeats_test", target or get_step_target(work), reason)
     is_lagging = _can_lag(relations, section) or has_early_snapshot(analysis.flow, reader)
-    missing_facts: tuple[FactPath, ...] = ()
-    for facts in () if is_lagging else _iter_exclusions(relations, section, contender, changes):
-        declared = {path: relations.facts.get(path) for path in facts}
-        if declared == facts:
-            return hazard("", consumed_facts=tuple(Fact(*item) for item in facts.items()))
-        if all(declared[path] in (None, value) for path, value in facts.items()):
-            missing_facts = missing_facts or tuple(p for p in facts if declared[p] is None)
-    return hazard(reason, missing_facts)
+    exclusions = () if is_lagging else _iter_exclusions(relations, section, contender, changes)
+    results = [require_facts(relations, hazard, facts) for facts in exclusions]
+    proofs = (each for each in results if not each.reason)
+    return next(chain(proofs, (each for each in results if each.missing_facts)), hazard)
 
 
 def _can_lag(relations: Relations, section: CriticalSection) -> bool:
@@ -89,7 +97,8 @@ def _iter_exclusions(
             is_statement = isinstance(work, Write | Read | PrefixRead)
             is_committed = is_statement or getattr(work, "outbox", None)
             is_local = is_committed and not (isinstance(reader, Call) and reader.calls_operation)
-            yield {path: "excluded"} if lock.needs_connection and not is_local else {}
+            facts = _exclude_late_requests(relations, section, contender, is_locked=True)
+            yield facts | ({path: "excluded"} if lock.needs_connection and not is_local else {})
     pool, routing = (relations.facts.get(("operations", name, n)) for n in ("pool", "routing"))
     is_routed = routing == "single_member" or (
         isinstance(routing, KeyFields)
@@ -103,8 +112,50 @@ def _iter_exclusions(
     is_own = remove_type_suffixes(contender) == remove_type_suffixes(name)
     if is_own and isinstance(pool, str) and routing and is_routed:
         yield {
+            **_exclude_late_requests(relations, section, contender, is_locked=False),
             ("operations", name, "pool"): pool,
             ("operations", name, "routing"): routing,
             ("pools", pool, "concurrency"): 1,
             ("pools", pool, "handoff"): "exclusive",
         }
+
+
+def _exclude_late_requests(
+    relations: Relations, section: CriticalSection, contender: str, is_locked: bool
+) -> dict[FactPath, FactValue]:
+    """Return the fact for each callee that does the work of `section`, or changes its cell.
+
+    With `is_locked`, only the calls in a lock or a transaction count for the cell.
+    """
+
+    def get_footprint(name: str) -> Footprint:
+        return relations.profiles[get_service_name(name)].footprints[name]
+
+    def can_lead_to(name: str, is_effect: Callable[[str], bool]) -> bool:
+        return any(map(is_effect, list_transitive_callees(relations, name)))
+
+    def writes_cell(name: str) -> bool:
+        tables = get_footprint(name).written_tables
+        return any(f"{get_service_name(name)}.{table}" == section.cell.table for table in tables)
+
+    def does_work(name: str) -> bool:
+        steps = (step for step in get_footprint(name).steps if not _calls_operation(step))
+        return any(can_do_work(step, relations.externals) for step in steps)
+
+    starts = [(section.work, does_work)]
+    for caller in (section.analysis.operation.name, *list_transitive_callees(relations, contender)):
+        steps = get_footprint(caller).steps
+        blocks = [s for s in steps if isinstance(s, Lock | Transaction)] if is_locked else steps
+        starts += ((step, writes_cell) for step in iter_steps(tuple(blocks)))
+    names = {
+        callee
+        for step, is_effect in starts
+        if _calls_operation(step)
+        for callee in list_transitive_callees(relations, get_step_target(step))
+        if can_lead_to(callee, is_effect)
+    }
+    return {("operations", name, "late_calls"): "excluded" for name in sorted(names)}
+
+
+def _calls_operation(step: Step) -> bool:
+    return isinstance(step, Call) and step.calls_operation

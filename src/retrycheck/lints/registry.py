@@ -31,6 +31,7 @@ from retrycheck.lints.guarded_amounts import iter_guarded_amounts
 from retrycheck.lints.ignored_declines import iter_ignored_declines
 from retrycheck.lints.ignored_misses import iter_ignored_misses
 from retrycheck.lints.large_expressions import iter_large_expressions
+from retrycheck.lints.late_compensations import iter_late_compensations
 from retrycheck.lints.late_copies import iter_late_copies
 from retrycheck.lints.late_invalidations import iter_late_invalidations
 from retrycheck.lints.late_transitions import iter_late_transitions
@@ -206,6 +207,7 @@ ANALYSES: tuple[Analysis[Any], ...] = (
         Lint("guarded-input", iter_version_guards),
         Lint("guarded-amount", iter_guarded_amounts),
         Lint("blind-compensation", iter_blind_compensations),
+        Lint("late-compensation", iter_late_compensations),
         Lint("expiring-tombstone", iter_expiring_tombstones),
         Lint("skipped-stage", iter_skipped_stages),
         Lint("blind-status", iter_blind_statuses),

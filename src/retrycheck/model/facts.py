@@ -179,6 +179,12 @@ _DEFINITIONS = (
         must_value="read_committed",
         operation_kinds=(),
     ),
+    _define_possibility(
+        "operations",
+        "late_calls",
+        "Whether a request can be applied after its caller timed out or crashed.",
+        (),
+    ),
     FactDefinition(
         "services",
         "affected_rows",

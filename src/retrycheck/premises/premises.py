@@ -103,6 +103,7 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `owns_marks` | a receiver | a target, whose work no wrong mark or fault of a callee skips |
     | `records_result` | a request | a table, whose repeated write leaves the result as it is |
     | `undoes_own_work` | a caller | a compensating callee, which tests for the forward call |
+    | `stops_late_call` | a caller | a target, which applies no call after its compensation |
     | `keeps_tombstone` | an operation | a table, whose rows outlast the inputs that they stop |
     | `arrives_in_order` | a request, whose callers exclude early inputs | the same |
     | `joins_senders` | an operation with `serialization` | a target, whose senders have its key |
@@ -173,6 +174,8 @@ def create_premise_goal(premise: Premise, operation: Operation) -> Goal | None:
         case "avoids_lock" | "separates_keys" | "ends_calls" | "orders_locks" | "repeats_test":
             return None
         case "undoes_own_work" | "keeps_tombstone" | "works_once" | "records_result":
+            return None
+        case "stops_late_call":
             return None
         case "keeps_values" | "owns_marks" | "arrives_in_order" | "joins_senders":
             return None
@@ -250,6 +253,8 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
             return f"a retry has the same values for {names}"
         case "undoes_own_work":
             return f"{names} undoes only a call that was applied"
+        case "stops_late_call":
+            return f"{names} applies no call after its compensation"
         case "keeps_tombstone":
             return f"its row of {names} outlasts each input that it stops"
         case "records_result":

@@ -129,10 +129,7 @@ class StaticPremises:
 
     def list_assumptions(self, premise: Premise) -> list[Assumption]:
         """Return what `premise` takes for granted even if no check is among its members."""
-        if premise.kind == "keeps_identity":
-            return [ASSUMPTIONS["distinct-identities"]]
-        is_excluded_race = premise.kind == "repeats_test" and "." in premise.field
-        return [ASSUMPTIONS["no-late-request"]] if is_excluded_race else []
+        return [ASSUMPTIONS["distinct-identities"]] if premise.kind == "keeps_identity" else []
 
     def iter_premises(self, premise: Premise, operation: str) -> Iterator[Premise]:
         """Yield the premises that `operation` needs in turn, as a member of `premise`."""

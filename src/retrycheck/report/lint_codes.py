@@ -374,6 +374,17 @@ LINT_TEXTS = {
         "A lock covers the test and the write, or the second input rolls its work back or "
         "compensates it.",
     ),
+    "late-compensation": LintText(
+        ("recoverability",),
+        "A compensation can follow the timeout or a transient outcome of the call that it undoes. "
+        "That call can then be applied later, and stays.",
+        "A charge times out, and its void finds nothing. The charge then arrives, although the "
+        "order was rejected.",
+        "Let the compensation insert a row that stops the request. If the external or callee "
+        "applies no call after its timeout, declare `late_calls: excluded` for it.",
+        "The compensation leads to a row, under which the callee does no work. Or it "
+        "fails until the callee has inserted a row.",
+    ),
     "late-copy": LintText(
         ("idempotency",),
         "A sender can repeat an identity at any later time, while the receiver deduplicates only "

@@ -28,5 +28,6 @@ services:
 runtime:
   operations:
     shop.order: {pool: shards, routing: {key: sku}}
+    stock.take: {late_calls: excluded}
   pools:
     shards: {concurrency: 1, handoff: exclusive}

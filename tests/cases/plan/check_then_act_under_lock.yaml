@@ -30,5 +30,7 @@ services:
             - {if: level.outcome == sold_out, then: {return: sold_out}}
             - {call: stock.take, values: *values, as: taken}
 runtime:
+  operations:
+    stock.take: {late_calls: excluded}
   services:
     shop: {connection_loss: excluded}

@@ -23,5 +23,5 @@ services:
               - {insert: inbox, key: input.request_id, on_conflict: ignore, as: is_new}
               - {if: is_new, then: {insert: documents, key: input.user_id, values: {name: input.name}, on_conflict: update}}
 runtime:
-  operations: {shop.rename: {pool: shards, routing: {key: user_id}}}
+  operations: {shop.rename: {pool: shards, routing: {key: user_id}}, search.put: {late_calls: excluded}}
   pools: {shards: {concurrency: 1, handoff: exclusive}}

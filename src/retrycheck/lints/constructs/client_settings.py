@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from retrycheck.analysis.unchanged_rows import can_match_unchanged, uses_result
+from retrycheck.lints.required_facts import require_facts
 from retrycheck.model.constructs.topics import TRANSACTION_OUTBOX
 from retrycheck.model.declarations import MESSAGE_FIELD
 from retrycheck.model.steps import Insert, Publish, Transaction, Update
@@ -10,7 +11,7 @@ from retrycheck.model.type_channels import find_filtered_types
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.views import register_projection
-from retrycheck.schema.facts import Fact, FactPath
+from retrycheck.schema.facts import FactPath
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 
@@ -72,6 +73,5 @@ def _uses_mysql(profile: ServiceProfile) -> bool:
 def _require_fact(
     relations: Relations, name: str, target: str, reason: str, path: FactPath, expected: str
 ) -> Hazard:
-    if (declared := relations.facts.get(path)) == expected:
-        return Hazard(name, "runs_as_modelled", target, "", consumed_facts=(Fact(path, expected),))
-    return Hazard(name, "runs_as_modelled", target, reason, (path,) if declared is None else ())
+    hazard = Hazard(name, "runs_as_modelled", target, reason)
+    return require_facts(relations, hazard, {path: expected})

@@ -15,3 +15,6 @@ services:
             as: charge
             on_timeout:
               - {call: psp, key: [input.order_id, void], values: {amount: input.amount}, compensates: charge}
+runtime:
+  externals:
+    psp: {late_calls: excluded}

@@ -65,7 +65,7 @@ services:
 runtime:
   operations:
     portal.change: {routing: round_robin}
-    billing.set_plan: {routing: round_robin}
-    access.set_plan: {routing: round_robin}
+    billing.set_plan: {routing: round_robin, late_calls: excluded}
+    access.set_plan: {routing: round_robin, late_calls: excluded}
   services:
     portal: {connection_loss: excluded}
