@@ -31,7 +31,11 @@ PINNED_NAMES = {
     "write_outbox_with_delete": "payment_row_instead_of_status_bug locked_read_ignores_reply_bug",
     "merge_jobs_behind_audit": (
         "ship_cancelled_order_bug card_and_wallet_pay_one_order_bug delete_before_transition_bug "
-        "ship_after_check_no_write_bug"
+        "ship_after_check_no_write_bug job_before_row_bug job_before_status_bug "
+        "unique_fields_of_two_topics_bug claim_released_early_bug"
+    ),
+    "merge_jobs_beside_other_selector": (
+        "two_consumers_pay_invoice_bug toggle_on_two_topics_bug job_before_row_bug"
     ),
     "forward_behind_filter": (
         "echo_loop_bug erased_by_subscriber_bug provider_as_shared_mark_bug copy_in_callee_bug "
@@ -41,18 +45,26 @@ PINNED_NAMES = {
         "skipped_by_subscriber_bug provider_mark_two_services_bug replica_misses_earlier_input_bug "
         "job_before_row_bug pickup_fee_bug status_set_by_webhook/withdraw_bug"
     ),
+    "forward_after_work": "echo_loop_bug shared_status_bug cancel_and_ship_bug",
+    "forward_with_setting": (
+        "echo_loop_bug remote_cache_fill_bug two_consumers_pay_invoice_bug job_before_row_bug"
+    ),
+    "forward_through_working_request": "credit_net_of_fee_bug inbox_by_prefix_bug",
+    "queue_messages": (
+        "watermark_drops_deltas_bug subscription_key_without_period_bug inbox_two_topics_bug "
+        "inbox_same_label_bug pending_overwrites_webhook_bug adapter_hides_lints/early_release_bug "
+        "job_before_status_bug"
+    ),
+    "queue_messages_with_flag": "inbox_keyed_by_order_bug two_owners_decide_bug",
+    "queue_requests": "inbox_in_callee_bug expiry_poller_overtakes_message_bug",
+    "replace_topics_by_jobs": "routes_local_and_event_bug old_timer_releases_new_hold_bug",
+    "replace_topics_by_requests": "batch_summed_by_subscriber_bug",
     "forward_from_other_service": (
         "adapter_hides_lints/early_release_bug expiry_poller_overtakes_message_bug "
         "erased_by_subscriber_bug null_key_tested_elsewhere/forwarding_publisher_bug"
     ),
 }
-OPEN_MERGED_NAMES = (
-    "job_before_row_bug",
-    "job_before_status_bug",
-    "worker_inserts_late_bug",
-    "unique_fields_of_two_topics_bug",
-    "claim_released_early_bug",
-)
+OPEN_MERGED_NAMES = ("worker_inserts_late_bug",)
 
 
 def find_case_path(name):
@@ -90,12 +102,7 @@ def test_design_hides_no_fault(rewrite, path, is_pinned):
         assert is_wholly_proven(read_case(path))
 
 
-@pytest.mark.xfail(strict=True, reason="The lints do not see the message behind such a call.")
-def test_forwarding_after_other_work_hides_no_fault():
-    assert not is_wholly_proven(rewrite_case("forward_after_work", find_case_path("echo_loop_bug")))
-
-
-@pytest.mark.xfail(strict=True, reason="A handler is split only if the steps of its jobs meet.")
+@pytest.mark.xfail(strict=True, reason="Jobs whose steps do not meet get no search of their own.")
 @pytest.mark.parametrize("name", OPEN_MERGED_NAMES)
 def test_jobs_that_meet_elsewhere_hide_no_fault(name):
     assert not is_wholly_proven(rewrite_case("merge_jobs_behind_audit", find_case_path(name)))

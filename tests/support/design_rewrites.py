@@ -3,14 +3,16 @@
 Each rewrite edits a `Case` in place, and leaves a model to which it does not apply as it is.
 """
 
+import copy
 import json
 
 from tests.support.construct_rewrites import merge_handlers_by_field, merge_requests
 from tests.support.hiding_rewrites import move_steps_into_callee
 from tests.support.mutated_models import convert_to_list
-from tests.support.rewrites import add_flags, iter_blocks
+from tests.support.rewrites import add_flags, add_forwarding_hops, iter_blocks
 
 _TENANT = "org_code"
+_UNSTORED = ("'messages':", "list_of")
 
 
 def _prepend_part(owner, option, part):
@@ -155,3 +157,144 @@ def merge_jobs_behind_audit(case):
         message = operation.get("request") or case.document["topics"]["merged_x"]
         key = [f"input.{field}" for field in message["identity"]]
         operation["steps"] = [_add_receipts(case, service, short_name, key), operation["steps"]]
+
+
+def forward_with_setting(case):
+    """Like `forward_after_work`, but the request also gets a value that the subscriber reads."""
+    for service, name, operation, key in _iter_forwarders(case):
+        declarations, (call,) = case.document["services"][service], operation["steps"]
+        table = {"key": "name", "columns": {"zone": "string"}, "initial": "present"}
+        declarations.setdefault("tables", {})["zone_settings"] = table
+        request = declarations["operations"][f"{name}_body"]["request"]
+        request["fields"] = request["fields"] | {"zone_name": "string"}
+        call["values"]["zone_name"] = "setting.zone"
+        read = {"read": "zone_settings", "key": "'default'", "as": "setting"}
+        operation["steps"] = [_add_receipts(case, service, name, key), read, call]
+
+
+def forward_through_working_request(case):
+    """Each subscriber calls a request, which does work and calls the one that has the steps."""
+    for service, name, operation, key in _iter_forwarders(case):
+        operations, (call,) = case.document["services"][service]["operations"], operation["steps"]
+        request = dict(operations[f"{name}_body"]["request"])
+        steps = [_add_receipts(case, service, name, key), call]
+        operations[f"{name}_facade"] = {"request": request, "steps": steps}
+        operation["steps"] = [call | {"call": f"{service}.{name}_facade"}]
+
+
+def forward_through_working_subscriber(case):
+    """Send each message through a service that does work, and republishes it."""
+    declared = set(case.document["services"])
+    add_forwarding_hops(case)
+    for service in sorted(case.document["services"].keys() - declared):
+        ((name, operation),) = case.document["services"][service]["operations"].items()
+        identity = convert_to_list(case.document["topics"][operation["subscribe"]]["identity"])
+        key = [f"input.{field}" for field in identity]
+        operation["steps"] = [_add_receipts(case, service, name, key), *operation["steps"]]
+
+
+def _add_job_table(case, service, name, is_deleted):
+    """Add a poller with the steps of the subscriber `name`, and return the insert of one job.
+
+    The result is `None` if one of those steps returns, and so would leave the row.
+    """
+    declarations = case.document["services"][service]
+    operation, table = declarations["operations"][name], f"jobs_of_{name}"
+    if any("return" in step for block in iter_blocks(operation) for step in block):
+        return None
+    fields = case.document["topics"][operation["subscribe"]]["fields"]
+    columns = {field: _get_column_type(each) for field, each in fields.items()}
+    values = {field: f"input.{field}" for field in columns}
+    poll, ending = {"table": table}, {"delete": table, "key": "input.job_number"}
+    if not is_deleted:
+        columns, values = columns | {"is_run": "bool"}, values | {"is_run": False}
+        poll["where"] = "not row.is_run"
+        ending = {"update": table, "key": "input.job_number", "set": {"is_run": True}}
+    declaration = {"key": "job_number", "columns": columns, "initial": "absent"}
+    declarations.setdefault("tables", {})[table] = declaration
+    declarations["operations"][f"run_{name}"] = {
+        "poll": poll,
+        "steps": [*operation["steps"], ending],
+    }
+    facts = case.document.setdefault("runtime", {}).setdefault("operations", {})
+    facts[f"{service}.run_{name}"] = {"routing": "round_robin"}
+    return {"insert": table, "key": "fresh()", "values": values}
+
+
+def _list_plain_subscribers(case):
+    return [
+        name.split(".")
+        for name, operation in case.map_operations().items()
+        if operation.keys() == {"subscribe", "steps"} and isinstance(operation["subscribe"], str)
+        if not any(
+            word in str(case.document["topics"][operation["subscribe"]]) for word in _UNSTORED
+        )
+    ]
+
+
+def queue_messages(case, is_deleted=True):
+    """Let each subscriber store its message once in a table, whose poller has its steps."""
+    for service, name in _list_plain_subscribers(case):
+        operation = case.map_operations()[f"{service}.{name}"]
+        if insert := _add_job_table(case, service, name, is_deleted):
+            identity = convert_to_list(case.document["topics"][operation["subscribe"]]["identity"])
+            key = [f"input.{field}" for field in identity]
+            mark = _add_receipts(case, service, name, key, bookkeeping=True) | {"as": "is_new"}
+            operation["steps"] = [{"transaction": [mark, {"if": "is_new", "then": [insert]}]}]
+
+
+def queue_messages_with_flag(case):
+    queue_messages(case, is_deleted=False)
+
+
+def queue_requests(case):
+    """Like `queue_messages`, but the poller calls a request that has the steps."""
+    move_steps_into_callee(case)
+    queue_messages(case)
+
+
+def replace_topics_by_jobs(case):
+    """Insert a job in place of each publish through an outbox to one subscriber of the service."""
+    for service, name in _list_plain_subscribers(case):
+        operations = case.document["services"][service]["operations"]
+        topic = operations[name]["subscribe"]
+        steps = [step for each in operations.values() for b in iter_blocks(each) for step in b]
+        sends = [step for step in case.list_steps() if step.get("publish") == topic]
+        receivers = [each for each in case.list_operations() if topic in str(each.get("subscribe"))]
+        is_local = all(s in steps and s.keys() == {"publish", "outbox", "values"} for s in sends)
+        if not (sends and is_local and len(receivers) == 1):
+            continue
+        if insert := _add_job_table(case, service, name, is_deleted=True):
+            del operations[name]
+            case.document["runtime"]["operations"].pop(f"{service}.{name}", None)
+            case.document["runtime"].pop("outboxes", None)
+            for send in sends:
+                values = send["values"]
+                send.clear()
+                send.update(insert, values=values)
+
+
+def replace_topics_by_requests(case):
+    """Like `replace_topics_by_jobs`, but the poller calls a request that has the steps."""
+    declared = copy.deepcopy(case.document)
+    move_steps_into_callee(case)
+    forwarded = copy.deepcopy(case.document)
+    replace_topics_by_jobs(case)
+    case.document = declared if case.document == forwarded else case.document
+
+
+def merge_jobs_beside_other_selector(case):
+    """Merge handlers by a field, and add a first subscriber that chooses its work by another."""
+    if not merge_handlers_by_field(case):
+        return
+    topic = case.document["topics"]["merged_x"]
+    topic["fields"] |= {"is_express": "bool"}
+    for send in (step for step in case.list_steps() if step.get("publish") == "merged_x"):
+        send["values"]["is_express"] = False
+    case.document["services"]["AAA"] = service = {}
+    key = [f"input.{field}" for field in topic["identity"]]
+    express, standard = (_add_receipts(case, "AAA", name, key) for name in ("express", "standard"))
+    branch = {"if": "input.is_express", "then": express, "else": standard}
+    service["operations"] = {"record": {"subscribe": "merged_x", "steps": branch}}
+    facts = case.document.setdefault("runtime", {}).setdefault("operations", {})
+    facts["AAA.record"] = {"delivery": "at_least_once"}

@@ -15,8 +15,11 @@ _Target = tuple[str, str]
 
 
 class Selector(NamedTuple):
+    """With `has_meeting_jobs`, its jobs share no step, or their own steps have a common target."""
+
     field: str
     values: tuple[str | bool, ...]
+    has_meeting_jobs: bool = True
 
 
 def find_selector(operation: Operation, flow: DataFlow) -> Selector | None:
@@ -29,9 +32,10 @@ def find_selector(operation: Operation, flow: DataFlow) -> Selector | None:
         if (field := InputField(name)) in flow.tested_expressions and name.isidentifier():
             values = _list_values(flow, field, field_type)
             paths = [collect_reached_steps(flow, {field: value}) for value in values]
-            if (job_count := _count_separate_jobs(flow, paths, values)) > 1:
-                candidates.append((-job_count, Selector(name, values)))
-    return min(candidates)[1] if candidates else None
+            job_count, can_meet = _count_separate_jobs(flow, paths, values)
+            if job_count > 1:
+                candidates.append((not can_meet, -job_count, Selector(name, values, can_meet)))
+    return min(candidates)[-1] if candidates else None
 
 
 def _collect_targets(step: Step) -> set[_Target]:
@@ -48,12 +52,13 @@ def _stores_selector(step: Step, values: tuple[str | bool, ...]) -> bool:
 
 def _count_separate_jobs(
     flow: DataFlow, paths: list[set[int]], values: tuple[str | bool, ...]
-) -> int:
+) -> tuple[int, bool]:
     """`paths` has the reached step indexes for each value. Return 0 for variants of one job.
 
-    Jobs that share a step are separate if their own steps meet, and no shared step has the target
-    of an own step. Otherwise the shared step would conflict with itself. They meet on a target, or
-    on a table or external that one of them reads. A step that only stores the selector in a table
+    Jobs that share a step are separate if no shared step has the target of an own step. Otherwise
+    the shared step would conflict with itself. The second result tells whether they meet: on a
+    target, or on a table or external that one of them reads.
+    A step that only stores the selector in a table
     of a shared step is part of that step. A column that a shared step sets and no `if` tests, such
     as a timestamp, is no target.
     """
@@ -76,7 +81,7 @@ def _count_separate_jobs(
     can_conflict = any(first & second for first, second in combinations(own, 2))
     can_conflict = can_conflict or _meet_through_read(flow, paths, work.keys() - shared)
     is_mixed = any(work[index] & each for index in shared for each in own)
-    return len(own) if not shared or (can_conflict and not is_mixed) else 0
+    return 0 if is_mixed else len(own), can_conflict or not shared
 
 
 def _meet_through_read(flow: DataFlow, paths: list[set[int]], own_work: set[int]) -> bool:

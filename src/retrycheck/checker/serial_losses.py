@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from retrycheck.lints.constructs.displaced_keys import store_displaced_keys
 from retrycheck.lints.losses.candidates import Candidates, find_candidates
+from retrycheck.lints.losses.job_slices import iter_job_slices
 from retrycheck.lints.losses.patterns import describe_loss_pattern
 from retrycheck.lints.losses.poison_inputs import fix_constant_rows
 from retrycheck.lints.losses.unanswered_calls import describe_unanswered_call
@@ -24,7 +25,11 @@ def _describe_plain_loss(slice_: Slice) -> str | None:
     plain = normalize_slice(store_displaced_keys(plain, slice_))
     if reason := describe_loss_pattern(plain) or describe_unanswered_call(plain):
         return reason
-    found = find_candidates(plain)
+    return _describe_merged_inputs(plain)
+
+
+def _describe_merged_inputs(slice_: Slice) -> str | None:
+    found = find_candidates(slice_)
     candidates = Candidates(
         contenders=found.contenders, coarse_keys=found.coarse_keys, insert_pairs=found.insert_pairs
     )
@@ -32,7 +37,12 @@ def _describe_plain_loss(slice_: Slice) -> str | None:
         return None
     from retrycheck.solver.serial_losses import describe_serial_loss
 
-    return describe_serial_loss(plain, candidates)
+    return describe_serial_loss(slice_, candidates)
+
+
+def _describe_job_loss(slice_: Slice) -> str | None:
+    forms = map(normalize_slice, iter_job_slices(slice_))
+    return next(filter(None, map(_describe_merged_inputs, forms)), None)
 
 
 def _describe_poison_input(slice_: Slice) -> str | None:
@@ -56,7 +66,11 @@ def cover_serial_losses(slice_: Slice, result: LocalResult) -> LocalResult:
     """Return `result` unless it is a proof that a comparison of serial runs contradicts."""
     if result.verdict != "proven":
         return result
-    if reason := _describe_plain_loss(slice_) or _describe_poison_input(slice_):
+    if (
+        reason := _describe_plain_loss(slice_)
+        or _describe_poison_input(slice_)
+        or _describe_job_loss(slice_)
+    ):
         return create_unknown("unconfirmed", reason)
     if (candidates := find_candidates(slice_)) == Candidates():
         return result

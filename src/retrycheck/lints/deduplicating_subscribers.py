@@ -9,8 +9,10 @@ from collections.abc import Mapping
 from typing import Any
 
 from retrycheck.lints.attempts import Attempt, StepInstance, iter_reached_sites
+from retrycheck.lints.fan_out import WORK_LEVEL
 from retrycheck.lints.repeated_jobs import list_subscribers
 from retrycheck.lints.repeated_work import collect_keys, is_stored_key, list_work_sites, map_work
+from retrycheck.lints.work_targets import can_lead_to_expiring_key
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import Call, Publish, get_step_target
 from retrycheck.relations.index import Relations
@@ -36,7 +38,7 @@ def list_repeating_subscribers(first: StepInstance, second: StepInstance) -> tup
     return tuple(filter(names.__contains__, list_subscribers(relations, topic))) if names else ()
 
 
-@derive_relation()
+@derive_relation(level=3)
 def _find_deciding_fields(relations: Relations, name: str) -> Mapping[None, frozenset[str]]:
     """Return the fields that `name` reads, if permanent keys of them cover all that it leads to."""
     attempt = Attempt(relations, name)
@@ -55,7 +57,8 @@ def _find_deciding_fields(relations: Relations, name: str) -> Mapping[None, froz
 def _has_only_permanent_keys(site: StepInstance) -> bool:
     """The work of another subscriber can share a key that expires, and no other."""
     keys = collect_keys(site)
-    return not any(key.retention for key in keys) and any(
+    can_expire = any(key.retention for key in keys) or can_lead_to_expiring_key(site)
+    return not can_expire and any(
         key.holder[0] != "operation"
         and is_stored_key(site.attempt.relations, key)
         and all(isinstance(part, Constant | InputField) for part in key.parts)
@@ -63,7 +66,7 @@ def _has_only_permanent_keys(site: StepInstance) -> bool:
     )
 
 
-@derive_relation(level=1)
+@derive_relation(level=WORK_LEVEL)
 def _group_by_read_fields(relations: Relations, topic: str) -> Mapping[Any, Any]:
     """Return the subscribers by those fields or by `None`, and the keys as the item `fields`."""
     groups = defaultdict[frozenset[str] | None, list[str]](list)

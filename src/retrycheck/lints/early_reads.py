@@ -18,7 +18,7 @@ from retrycheck.lints.row_reactions import (
     collect_old_values,
     iter_table_writes,
 )
-from retrycheck.lints.successors import list_callers
+from retrycheck.lints.successors import has_outside_sender, list_callers
 from retrycheck.model.expressions import Constant
 from retrycheck.model.steps import (
     Fail,
@@ -123,15 +123,16 @@ class _EarlyReads:
 
     def iter_early_jobs(self, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
         """Yield each poller that can end a job of the subscriber `name` before an awaited write."""
-        own = profile.footprints[name]
-        for poller, operation in profile.pollers.items():
-            poll = operation.poll
-            if not (own.input_channel.is_topic and poll and poll.table in own.written_tables):
-                continue
-            tables = profile.footprints[poller].accessed_tables - own.written_tables
-            for writer, write in iter_table_writes(profile, tables):
+        if not profile.footprints[name].input_channel.is_topic:
+            return
+        for sender, poller in self._list_job_routes(name):
+            owner = self._finder.get_profile(poller)
+            tables = (
+                owner.footprints[poller].accessed_tables - owner.footprints[sender].written_tables
+            )
+            for writer, write in iter_table_writes(owner, tables):
                 if any(
-                    self._loses_early_job(name, write, reaction)
+                    self._loses_early_job(sender, write, reaction)
                     for change in self._reactions.iter_changes(CalledStep(write, writer, write, {}))
                     if change.column is None or change.value not in (None, UNLISTED_VALUE)
                     for reaction in self._reactions.list_reactions(writer, change, poller)
@@ -143,6 +144,22 @@ class _EarlyReads:
                     )
                     hazard = Hazard(name, "asks_in_order", write.table, reason)
                     yield check_early_inputs(self._relations, name, hazard)
+
+    def _list_job_routes(self, name: str) -> list[tuple[str, str]]:
+        """Return each poller that the calls and rows of `name` reach, after the row's writer."""
+        routes, names = list[tuple[str, str]](), [name]
+        for sender in names:
+            profile = self._finder.get_profile(sender)
+            tables = profile.footprints[sender].written_tables
+            pollers = [
+                each
+                for each, operation in (profile.pollers if tables else {}).items()
+                if operation.poll and operation.poll.table in tables and each != sender
+            ]
+            routes += ((sender, poller) for poller in pollers)
+            receivers = (*self._relations.callees.get(sender, ()), *pollers)
+            names += (each for each in receivers if each not in names)
+        return routes
 
     def _loses_early_job(self, name: str, write: Write, reaction: Reaction) -> bool:
         """Tell whether `reaction` follows a job of `name`, and does nothing about being early."""
@@ -207,6 +224,8 @@ class _EarlyReads:
 
         A write within a call does not precede that call: it is monitored at the callee's own send.
         """
+        if has_outside_sender(self._relations, self._finder.get_input_channel(route.operation)):
+            return False
         sends = [] if route.operation in visited else self._finder.list_sends_to(route.operation)
         visited.add(route.operation)
         return bool(sends) and all(

@@ -27,7 +27,7 @@ from retrycheck.model.steps import (
     get_expressions,
     get_step_target,
 )
-from retrycheck.model.type_channels import is_forwarded, remove_type_suffixes
+from retrycheck.model.type_channels import get_origin, is_forwarded, remove_type_suffixes
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.skipped_work import can_do_work
@@ -86,7 +86,8 @@ def _iter_shared_marks(
 ) -> Iterator[Hazard]:
     flow = profile.get_data_flow(name)
     for peer in profile.subscribers[topic]:
-        if peer == name or not (is_forwarded(name) or is_forwarded(peer)):
+        # The steps of one subscriber order its callees, or choose among them.
+        if get_origin(peer) == get_origin(name) or not (is_forwarded(name) or is_forwarded(peer)):
             continue
         tables = set(_iter_shared_targets(profile, flow, profile.get_data_flow(peer)))
         for work in (step for step in flow.steps if can_do_work(step, relations.externals)):

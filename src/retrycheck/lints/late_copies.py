@@ -15,8 +15,14 @@ from retrycheck.lints.attempts import (
 from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.lints.declarations import settle_by_effect
 from retrycheck.lints.fan_out import WORK_LEVEL, can_fan_out, guard_fan_out, iter_all_sites
-from retrycheck.lints.repeated_work import collect_keys, list_marks, list_work_sites, map_work
-from retrycheck.lints.successors import iter_successors
+from retrycheck.lints.repeated_work import (
+    collect_keys,
+    list_marks,
+    list_work_sites,
+    map_work,
+    uses_retention,
+)
+from retrycheck.lints.successors import has_outside_sender, iter_successors
 from retrycheck.model.expressions import Fresh
 from retrycheck.model.intent import NO_EFFECT
 from retrycheck.model.steps import get_step_target
@@ -25,7 +31,6 @@ from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.routes import RouteFinder, Send
 from retrycheck.relations.traced_relations import derive_trace
-from retrycheck.relations.views import register_projection
 from retrycheck.slices.values import Hazard
 
 
@@ -36,12 +41,10 @@ def iter_late_copies(relations: Relations, profile: ServiceProfile, name: str) -
 
 def _iter_hazards(relations: Relations, finder: RouteFinder, name: str) -> Iterator[Hazard]:
     operation = finder.get_profile(name).service.operations[name]
-    if operation.poll or not _uses_retention(relations, finder, name):
+    if operation.poll or not _uses_retention(relations, name):
         return
     channel, identity = finder.get_input_channel(name), operation.input.identity
-    is_open = name in _list_open_requests(finder.get_profile(name)) or (
-        operation.topic is not None and operation.topic in relations.open_topics
-    )
+    is_open = has_outside_sender(relations, channel)
     senders = _find_repeating_senders(relations, channel, identity, is_open).get(None)
     if senders is None:
         return
@@ -83,19 +86,9 @@ def _find_repeating_senders(
     return {None: ()} if sends else {}
 
 
-@register_projection
-def _list_open_requests(profile: ServiceProfile) -> tuple[str, ...]:
-    return profile.service.open_requests
-
-
-def _uses_retention(relations: Relations, finder: RouteFinder, name: str) -> bool:
+def _uses_retention(relations: Relations, name: str) -> bool:
     """No fact decides this, so that deleting a `retry_window` cannot remove the hazard."""
-    profiles = {each: finder.get_profile(each) for each in list_transitive_callees(relations, name)}
-    return any(
-        any(relations.externals[e].retention for e in profile.footprints[each].externals)
-        or any(profile.service.tables[t].retention for t in profile.footprints[each].written_tables)
-        for each, profile in profiles.items()
-    )
+    return any(uses_retention(relations, each) for each in list_transitive_callees(relations, name))
 
 
 def _collect_expiring_targets(sites: list[StepInstance]) -> set[str]:

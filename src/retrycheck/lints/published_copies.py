@@ -166,9 +166,14 @@ def _has_column_guard(invocation: Invocation, step: Step) -> bool:
 
 
 def _select_own_columns(invocation: Invocation, cells: Iterable[Cell]) -> set[Cell]:
-    """A test of a table that the operation never writes cannot tell which message is older."""
+    """A table that the operation never writes, or a row of one input, shows no older message."""
     tables = {write.cell.table for write in invocation.analysis.accesses.writes}
-    return {cell for cell in cells if cell.column and cell.table in tables}
+    identity = invocation.analysis.operation.input.identity
+    return {
+        cell
+        for cell in cells
+        if cell.column and cell.table in tables and can_share_row(identity, cell, cell)
+    }
 
 
 def _describe_copy(copy: InvocationWrite, origin: _Origin) -> str:

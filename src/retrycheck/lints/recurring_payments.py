@@ -11,7 +11,7 @@ from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.lints.attempts import Attempt, StepInstance, iter_reached_sites
 from retrycheck.lints.effects import get_deduplication_key
-from retrycheck.lints.successors import list_callers
+from retrycheck.lints.successors import has_outside_sender, list_callers
 from retrycheck.lints.unwritten_rows import collect_shareable_fields
 from retrycheck.lints.version_guards import is_column, list_guards
 from retrycheck.model.expressions import Binary, Constant, InputField
@@ -68,7 +68,8 @@ def _forwards_identity(
     """Tell whether each sender in the model puts its own identity into `key`."""
     channel = profile.footprints[name].input_channel
     senders = [Attempt(relations, each) for each in list_callers(relations, channel)]
-    return bool(senders) and all(
+    is_closed = bool(senders) and not has_outside_sender(relations, channel)
+    return is_closed and all(
         set(map(InputField, sender.operation.input.identity)).issubset(
             StepInstance(sender, send).map_values().get(field) for field in key
         )

@@ -49,6 +49,7 @@ from retrycheck.relations.collisions import is_key_stored
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.views import register_projection
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
 from retrycheck.slices.values import Hazard
 
@@ -267,6 +268,15 @@ def select_shared_keys(keys: Set[StoredKey]) -> set[StoredKey]:
 def is_stored_key(relations: Relations, key: StoredKey) -> bool:
     """The key of a provider that stores none counts only for the attempt that begins a trace."""
     return key.holder[0] != "external" or is_key_stored(relations.externals[key.holder[1]])
+
+
+def uses_retention(relations: Relations, name: str) -> bool:
+    """Tell whether the operation `name` sends a key, or writes a row, that has a `retention`."""
+    profile = relations.profiles[get_service_name(name)]
+    footprint = profile.footprints[name]
+    return any(relations.externals[each].retention for each in footprint.externals) or any(
+        profile.service.tables[each].retention for each in footprint.written_tables
+    )
 
 
 def collect_keys(work: StepInstance, senders: Container[Attempt] = ()) -> set[StoredKey]:

@@ -20,6 +20,8 @@ from retrycheck.model.expressions import Expired, InputField
 from retrycheck.model.steps import Insert, Publish, Read, Write, get_expressions
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.views import register_projection
+from retrycheck.schema.requirements import get_service_name
 
 
 class Successor(NamedTuple):
@@ -46,6 +48,18 @@ def collect_timed_tables(profile: ServiceProfile, name: str) -> set[str]:
 def list_callers(relations: Relations, channel: Channel) -> list[str]:
     services = sorted(relations.sending_services.get(channel, ()))
     return [name for each in services for name in relations.profiles[each].senders[channel]]
+
+
+def has_outside_sender(relations: Relations, channel: Channel) -> bool:
+    """Tell whether `channel` is `open`, so that `list_callers` lacks one of its senders."""
+    if channel.is_topic:
+        return channel.name in relations.open_topics
+    return channel.name in _list_open_requests(relations.profiles[get_service_name(channel.name)])
+
+
+@register_projection
+def _list_open_requests(profile: ServiceProfile) -> tuple[str, ...]:
+    return profile.service.open_requests
 
 
 def iter_successors(

@@ -21,6 +21,7 @@ from retrycheck.lints.repeated_work import (
     is_keyed_target,
     list_work_sites,
     map_work,
+    uses_retention,
 )
 from retrycheck.model.expressions import InputField
 from retrycheck.model.steps import Insert, Update
@@ -34,6 +35,7 @@ _MAX_LOOKUP_COUNT = 32
 class _Summary(NamedTuple):
     targets: frozenset[Target]
     outputs: frozenset[Channel]
+    has_retention: bool = False
 
 
 def collect_targets(site: StepInstance, is_relayed: bool) -> frozenset[Target]:
@@ -82,6 +84,12 @@ def list_forwarding_subscribers(
     return sorted(name for name, each in reached.items() if not each.isdisjoint(targets))
 
 
+def can_lead_to_expiring_key(site: StepInstance) -> bool:
+    """Tell whether a receiver of `site`, or one of theirs, has a key or a row with `retention`."""
+    relations = site.attempt.relations
+    return any(_reaches_retention(relations, channel)[None] for channel in _iter_outputs(site))
+
+
 def collect_own_targets(site: StepInstance) -> frozenset[Target]:
     return _summarize_site(site).targets
 
@@ -114,11 +122,12 @@ def _iter_outputs(site: StepInstance) -> Iterator[Channel]:
 
 
 def _join_summaries(summaries: Iterable[_Summary]) -> _Summary:
-    targets, outputs = set[Target](), set[Channel]()
+    targets, outputs, has_retention = set[Target](), set[Channel](), False
     for summary in summaries:
+        has_retention |= summary.has_retention
         targets |= summary.targets
         outputs |= summary.outputs
-    return _Summary(frozenset(targets), frozenset(outputs))
+    return _Summary(frozenset(targets), frozenset(outputs), has_retention)
 
 
 def _close_summary(relations: Relations, summary: _Summary, is_relayed: bool) -> frozenset[Target]:
@@ -133,7 +142,7 @@ def _summarize_work(relations: Relations, name: str, is_relayed: bool) -> Mappin
     sites = list_work_sites(attempt)
     if is_relayed and InputField not in map(type, attempt.flow.tested_expressions):
         sites = list(filter(is_relay, sites))
-    return {None: _summarize_sites(sites)}
+    return {None: _summarize_sites(sites)._replace(has_retention=uses_retention(relations, name))}
 
 
 @derive_relation(level=1)
@@ -148,13 +157,23 @@ def _summarize_receivers(
 def _close_channel(
     relations: Relations, first: Channel, is_relayed: bool
 ) -> Mapping[None, frozenset[Target]]:
-    channels, visited, targets = [first], {first}, set[Target]()
+    summaries = _iter_reached_summaries(relations, first, is_relayed)
+    return {None: frozenset[Target]().union(*(summary.targets for summary in summaries))}
+
+
+@derive_relation(level=2)
+def _reaches_retention(relations: Relations, first: Channel) -> Mapping[None, bool]:
+    return {None: any(s.has_retention for s in _iter_reached_summaries(relations, first, False))}
+
+
+def _iter_reached_summaries(
+    relations: Relations, first: Channel, is_relayed: bool
+) -> Iterator[_Summary]:
+    channels, visited = [first], {first}
     for channel in channels:
-        summary = _summarize_receivers(relations, channel, is_relayed)[None]
-        targets |= summary.targets
-        channels += summary.outputs - visited
+        yield (summary := _summarize_receivers(relations, channel, is_relayed)[None])
+        channels += sorted(summary.outputs - visited)
         visited |= summary.outputs
-    return {None: frozenset(targets)}
 
 
 @derive_relation(level=3)

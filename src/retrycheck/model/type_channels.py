@@ -61,6 +61,11 @@ def is_forwarded(name: str) -> bool:
     return "." in name.removeprefix(remove_type_suffixes(name))
 
 
+def get_origin(name: str) -> str:
+    """Return the subscriber for which `name` is a callee's copy, or else `name`."""
+    return name.removeprefix(remove_type_suffixes(name))[1:-1] if is_forwarded(name) else name
+
+
 def format_type_suffixes(text: str) -> str:
     """Return `text` with each generated name as in `commands[pay]`."""
     return _TYPE_SUFFIX.sub(r"[\1]", text)
@@ -191,7 +196,7 @@ def split_operation(
 
 def get_message_type(handler: Operation) -> str:
     """Return the type for which `split_operation` has built `handler`, if it has."""
-    return match[1] if (match := _TYPE_SUFFIX.search(handler.topic or handler.name)) else ""
+    return "".join(_TYPE_SUFFIX.findall(handler.topic or handler.name)[-1:])
 
 
 def specialize_expression(handler: Operation, message: Message, value: Expression) -> Expression:

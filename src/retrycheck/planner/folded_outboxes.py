@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from retrycheck.analysis.data_flows import DataFlow, get_data_flow, is_marked_as_work
 from retrycheck.analysis.footprints import is_input_function
+from retrycheck.analysis.handoffs import map_inserted_row
 from retrycheck.analysis.reachability import collect_reached_steps
 from retrycheck.model.declarations import Service
 from retrycheck.model.expressions import Constant, Expression, InputField
@@ -30,12 +31,8 @@ def fold_outboxes(service: Service) -> dict[str, tuple[Step, ...]]:
     def fold_insert(step: Step) -> Step:
         if not isinstance(step, Insert) or step.table not in relays or step.binding:
             return step
-        poller, table = relays[step.table], service.tables[step.table]
-        values = dict.fromkeys(table.columns, Constant(None)) | step.values
-        row: dict[Expression, Expression] = {
-            InputField(name): value
-            for name, value in (*values.items(), *zip(table.key, step.key, strict=True))
-        }
+        poller, values = relays[step.table], map_inserted_row(step, service.tables[step.table])
+        row: dict[Expression, Expression] = {InputField(n): value for n, value in values.items()}
         if (send := _find_only_send(get_data_flow(poller), row)) is None:
             return step
         moved[poller.name].add(send.index)

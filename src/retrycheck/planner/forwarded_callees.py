@@ -1,30 +1,31 @@
-"""Writes the callee of a subscriber that forwards its message as a subscriber itself.
+"""Writes each request or poller to which a subscriber hands work on as a subscriber itself.
 
-Most lints ask which topic an operation gets, and so do not see the message behind such a call. They
-also run on this form, whose changed services are folded too. The name of each copy has its caller
-as a suffix.
+Most lints ask which topic an operation gets, and so do not see the message behind a call or a job.
+They also run on this form, whose changed services are folded too. The name of each copy has that
+subscriber as a suffix. The jobs that another operation inserts are messages of a further topic.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Set
+from collections.abc import Iterator, Mapping, Set
 from dataclasses import dataclass
-from itertools import pairwise
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from retrycheck.analysis.footprints import Channel, Footprint
-from retrycheck.model.declarations import Model, Service
+from retrycheck.analysis.footprints import Channel
+from retrycheck.analysis.handoffs import HandoffSummary, map_inserted_row, summarize_handoffs
+from retrycheck.model.declarations import Message, Model, Operation, Service
 from retrycheck.model.linking.indexes import update_entries
 from retrycheck.model.rewriting import remove_steps
-from retrycheck.model.steps import iter_steps
-from retrycheck.model.type_channels import add_type_suffix, remove_type_suffixes
+from retrycheck.model.steps import Insert, Publish, Step, Write, iter_steps, map_steps
+from retrycheck.model.type_channels import get_origin, remove_type_suffixes
 from retrycheck.planner.folded_statements import get_folded_service
 from retrycheck.planner.forwarding_calls import (
     Forwarding,
     convert_callee,
     convert_counts,
-    list_forwardings,
-    skip_adapters,
+    format_job_topic,
+    iter_forwardings,
 )
 from retrycheck.planner.written_models import (
     WrittenModel,
@@ -34,22 +35,36 @@ from retrycheck.planner.written_models import (
 )
 from retrycheck.relations.index import ModelIndex
 from retrycheck.relations.skipped_work import can_do_work
-from retrycheck.schema.facts import FactPath
+from retrycheck.schema.facts import FactPath, FactValue
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import compute_digest
+from retrycheck.slices.normalization import normalize_service
+
+# A job is selected until it has ended, and only after the commit that adds it.
+_JOB_FACTS: dict[str, FactValue] = {"delivery": "at_least_once", "early_inputs": "excluded"}
+_Summaries = dict[str, dict[str, HandoffSummary]]
+
+
+class _Rewrite(NamedTuple):
+    """What a service gains and loses.
+
+    `removed_steps` has the indexes of the declared steps, by the name of a subscriber or a copy.
+    `replaced` has the operations that get no input but through their copies.
+    """
+
+    copies: list[Forwarding]
+    removed_steps: dict[str, list[int]]
+    replaced: list[str]
 
 
 @dataclass(frozen=True, eq=False)
 class ForwardedModel(WrittenModel):
-    """`calls` has the forwarding calls by service, also of callees with lists.
+    """`summaries` and `rewrites` are by service. `copies` has the subscriber of each copy."""
 
-    `keys` has, for each rewritten service, all that it was written from, and `copies` the caller
-    of each copy.
-    """
-
-    calls: dict[str, list[Forwarding]]
-    keys: dict[str, object]
-    copies: dict[str, str]
+    summaries: _Summaries
+    rewrites: dict[str, _Rewrite]
+    copies: dict[str, Operation]
+    job_topics: dict[str, Message]
 
 
 def write_callees_as_subscribers(
@@ -57,111 +72,151 @@ def write_callees_as_subscribers(
 ) -> ForwardedModel:
     """The lints run for the services that change, and those that send them a forwarded message."""
     model = source.model
+    old = previous or ForwardedModel(model, model, set(), {}, {}, {}, {})
     edited = find_edited_services(previous, model)
-    has_externals = previous and previous.declared.externals is model.externals
-    all_calls = update_entries(
-        previous.calls if previous else {},
-        {
-            name: list_forwardings(source.profiles.get(name), model.externals) or None
-            for name in (edited if has_externals else edited.union(model.services))
-        },
-    )
-    followed = (skip_adapters(source, e) for group in all_calls.values() for e in group)
-    calls = {
-        add_type_suffix(each.call.target, each.caller.name): each
-        for each in followed
-        if not model.get_operation(each.call.target).input.lists
+    changes = {
+        name: summarize_handoffs(_get_service(source, name)) if name in model.services else None
+        for name in edited
     }
-    copies = {name: each.caller.name for name, each in calls.items()}
-    by_service = defaultdict[str, dict[str, Forwarding]](dict)
-    for name, each in sorted(calls.items()):
-        for operation in each.route:
-            by_service[get_service_name(operation)][name] = each
-    hops = {hop for each in calls.values() for hop in pairwise(each.route)}
-    old_keys, keys = previous.keys if previous else {}, dict[str, object]()
-    services = {name: model.services.get(name) for name in edited | (old_keys.keys() - by_service)}
-    for name, own_calls in by_service.items():
-        service = model.services[name]
-        callees = {
-            n for each in own_calls.values() for n in each.route[1:] if n in service.operations
-        }
-        removed = sorted(each for each in callees if _is_replaced(source, (each,), hops))
-        digests = [
-            (n, each.call, each.adapters, model.services[get_service_name(copies[n])].digest)
-            for n, each in own_calls.items()
-        ]
-        keys[name] = (service.digest, *digests, *removed)
-        if name in edited or keys[name] != old_keys.get(name):
-            digest = compute_digest((service.digest, own_calls, removed))
-            known = previous.model.services.get(name) if previous else None
-            if known is None or known.digest != digest:
-                folded = get_folded_service(source, name) or service
-                known = replace(_convert_service(model, folded, own_calls, removed), digest=digest)
-            services[name] = known
-    if previous and previous.declared.facts is model.facts and previous.copies == copies:
-        facts = previous.model.facts
-    else:
-        facts = update_entries(
-            model.facts,
-            {
-                ("operations", copy, attribute): value
-                for copy, name in copies.items()
-                for attribute, value in map_subject_facts(model.facts, "operations", name).items()
-            },
-        )
-    topics = {each.caller.topic or "" for each in calls.values()}
-    senders = (source.sending_services.get(Channel(topic, True), ()) for topic in topics)
-    # A test for `null` concerns the keys of every other subscriber.
-    siblings = (
-        source.subscribing_services[each.caller.topic or ""]
-        for each in calls.values()
-        if _get_footprint(source, each.call.target).null_tested_fields
+    summaries, rewrites, copies = old.summaries, old.rewrites, old.copies
+    if any(summaries.get(name) != each for name, each in changes.items()):
+        summaries = update_entries(summaries, changes)
+        rewrites = _plan_rewrites(summaries)
+        copies = {each.name: each.origin for group in rewrites.values() for each in group.copies}
+    has_externals = old.declared.externals is model.externals
+    services = dict[str, Service | None]()
+    for name in edited.union(old.rewrites, rewrites):
+        if name in edited or not has_externals or rewrites.get(name) != old.rewrites.get(name):
+            services[name] = service = model.services.get(name)
+            if service and name in rewrites:
+                services[name] = _get_rewritten_service(source, name, rewrites[name], previous)
+    job_topics = {
+        o.topic: o.input for o in copies.values() if o.topic not in model.topics and o.topic
+    }
+    topics, facts = old.model.topics, old.model.facts
+    if old.declared.topics is not model.topics or job_topics != old.job_topics:
+        topics = update_entries(model.topics, job_topics)
+    if old.declared.facts is not model.facts or copies != old.copies:
+        facts = update_entries(model.facts, dict(_iter_copied_facts(model, copies)))
+    linted = set(rewrites).union(_iter_other_linted_services(source, copies))
+    written = replace(
+        model, topics=topics, services=update_services(previous, services), facts=facts
     )
-    linted = set(keys).union(*senders, *siblings)
-    written = replace(model, services=update_services(previous, services), facts=facts)
-    return ForwardedModel(model, written, linted, all_calls, keys, copies)
+    return ForwardedModel(model, written, linted, summaries, rewrites, copies, job_topics)
 
 
-def _get_footprint(source: ModelIndex, name: str) -> Footprint:
-    return source.relations.profiles[get_service_name(name)].footprints[name]
+def _iter_copied_facts(
+    model: Model, copies: Mapping[str, Operation]
+) -> Iterator[tuple[FactPath, FactValue]]:
+    for copy, origin in copies.items():
+        facts = map_subject_facts(model.facts, "operations", origin.name)
+        for attribute, value in (
+            facts if origin.topic in model.topics else facts | _JOB_FACTS
+        ).items():
+            yield ("operations", copy, attribute), value
+
+
+def _get_service(source: ModelIndex, name: str) -> Service:
+    return get_folded_service(source, name) or normalize_service(source.model.services[name])
+
+
+def _iter_other_linted_services(
+    source: ModelIndex, copies: Mapping[str, Operation]
+) -> Iterator[str]:
+    """A test for `null` concerns the keys of every other subscriber."""
+    topics, tested_topics = set[str](), set[str]()
+    for copy, origin in copies.items():
+        name = remove_type_suffixes(copy)
+        topics.add(topic := origin.topic or "")
+        if source.relations.profiles[get_service_name(name)].footprints[name].null_tested_fields:
+            tested_topics.add(topic)
+    for topic in topics:
+        yield from source.sending_services.get(Channel(topic, True), ())
+        yield from source.subscribing_services.get(topic, ()) if topic in tested_topics else ()
 
 
 def restore_caller_path(path: FactPath) -> FactPath:
-    """A copy has the facts of its caller, whose name is its suffix."""
+    """A copy has the facts of its subscriber, whose name is its suffix."""
     section, name, attribute = path
-    suffix = name.removeprefix(remove_type_suffixes(name))
-    return section, suffix[1:-1] or name, attribute
+    return section, get_origin(name), attribute
 
 
-def _is_replaced(source: ModelIndex, route: tuple[str, ...], hops: Set[tuple[str, str]]) -> bool:
-    """Tell whether the form has no call of the first operation of `route`, which calls the next."""
-    callee, channel = route[0], Channel(route[0], is_topic=False)
-    profiles = [source.profiles[name] for name in source.sending_services.get(channel, ())]
-    return callee not in source.model.services[get_service_name(callee)].open_requests and all(
-        (name, callee) in hops
-        and name not in route
-        and len(profile.footprints[name].sends[channel]) == 1
-        and (name not in profile.callees or _is_replaced(source, (name, *route), hops))
-        for profile in profiles
-        for name in profile.senders[channel]
-    )
+def _plan_rewrites(summaries: _Summaries) -> dict[str, _Rewrite]:
+    operations = {name: each for group in summaries.values() for name, each in group.items()}
+    senders = defaultdict[str, list[tuple[str, int]]](list)
+    for name, summary in operations.items():
+        for handoff in summary.handoffs:
+            senders[handoff.target].append((name, handoff.step_index))
+    forwardings = list[Forwarding]()
+    for name, (operation, handoffs, is_worker) in sorted(operations.items()):
+        if operation.topic and handoffs:
+            forwardings += iter_forwardings(operation, operations.__getitem__, is_job=False)
+        elif operation.poll and is_worker:
+            inserters = (operations[sender].operation for sender, _ in senders.get(name, ()))
+            if not all(inserter.topic for inserter in inserters):
+                topic = format_job_topic(get_service_name(name), operation.poll.table)
+                origin = replace(operation, topic=topic, poll=None)
+                forwardings += iter_forwardings(origin, operations.__getitem__, is_job=True)
+    rewrites = defaultdict[str, _Rewrite](lambda: _Rewrite([], {}, []))
+    handlers = defaultdict[str, list[str]](list)
+    for each in forwardings:
+        rewrites[get_service_name(each.target)].copies.append(each)
+        handlers[each.target].append(each.name)
+        if each.sender:
+            removed = rewrites[get_service_name(each.sender)].removed_steps
+            removed.setdefault(each.sender, []).append(each.step_index)
+    moved = {(each.sender, each.step_index) for each in forwardings}
+    replaced = {name for name in handlers if operations[name].operation.poll}
+
+    def is_moved(sender: str, index: int) -> bool:
+        names = [*handlers.get(sender, ()), *[sender] * (sender not in replaced)]
+        return all((name, index) in moved for name in names)
+
+    while found := {
+        name for name in handlers.keys() - replaced if all(is_moved(*e) for e in senders[name])
+    }:
+        replaced |= found
+    for name in sorted(replaced):
+        rewrites[get_service_name(name)].replaced.append(name)
+    return dict(rewrites)
 
 
-def _convert_service(
-    model: Model, service: Service, calls: Mapping[str, Forwarding], removed: list[str]
+def _get_rewritten_service(
+    source: ModelIndex, name: str, rewrite: _Rewrite, previous: ForwardedModel | None
 ) -> Service:
-    operations = {n: o for n, o in service.operations.items() if n not in removed}
-    counts = dict(service.counts)
-    for name, each in calls.items():
-        if (caller := operations.get(each.caller.name)) is not None:
-            steps = remove_steps(caller.steps, {each.call.index})
-            operations[caller.name] = replace(caller, steps=steps)
-            if not any(can_do_work(step, model.externals) for step in iter_steps(steps)):
-                del operations[caller.name]
-        if (callee := service.operations.get(each.call.target)) is not None:
-            operations[name] = convert_callee(name, callee, each)
-            if callee.name in service.counts:
-                counts[name] = convert_counts(service.counts[callee.name], each)
+    written = _convert_service(source.model, _get_service(source, name), rewrite)
+    digest = compute_digest((source.model.services[name].digest, rewrite, [*written.operations]))
+    known = previous.model.services.get(name) if previous else None
+    return known if known and known.digest == digest else replace(written, digest=digest)
+
+
+def _convert_service(model: Model, service: Service, rewrite: _Rewrite) -> Service:
+    removed = set(rewrite.replaced).difference(service.open_requests)
+    job_tables = {poll.table for name in removed if (poll := service.operations[name].poll)}
+    tables, counts = dict(service.tables), dict(service.counts)
+    for name in job_tables:
+        tables[name] = replace(tables[name], initial="any", initial_values={}, bookkeeping=True)
+    published = {each.origin.topic for each in rewrite.copies if not each.sender}
+
+    def convert_operation(name: str, operation: Operation) -> Operation:
+        steps = remove_steps(operation.steps, rewrite.removed_steps.get(name, ()))
+        if job_tables:
+            steps = map_steps(steps, lambda s: _convert_job_step(service, job_tables, published, s))
+        return operation if steps == operation.steps else replace(operation, steps=steps)
+
+    operations = {
+        n: convert_operation(n, o) for n, o in service.operations.items() if n not in removed
+    }
+    for each in rewrite.copies:
+        callee = convert_operation(each.name, service.operations[each.target])
+        operations[each.name], further_tables = convert_callee(callee, each)
+        tables |= further_tables
+        if each.target in service.counts:
+            counts[each.name] = convert_counts(service.counts[each.target], each)
+    for name in rewrite.removed_steps:
+        steps = iter_steps(operations[name].steps)
+        if not any(can_do_work(step, model.externals) for step in steps):
+            del operations[name]
     for name, operation in operations.items():
         requirements = {
             key: replace(item, joined=tuple(n for n in item.joined if n in operations))
@@ -171,4 +226,26 @@ def _convert_service(
         }
         operations[name] = replace(operation, requirements=requirements)
     counts = {name: item for name, item in counts.items() if name in operations}
-    return replace(service, operations=dict(sorted(operations.items())), counts=counts)
+    return replace(
+        service, tables=tables, operations=dict(sorted(operations.items())), counts=counts
+    )
+
+
+def _convert_job_step(
+    service: Service, job_tables: Set[str], published: Set[str | None], step: Step
+) -> Step:
+    """The insert of a job becomes a publish, and the statements of its poller are no work."""
+    if not isinstance(step, Write) or step.table not in job_tables:
+        return step
+    topic = format_job_topic(service.name, step.table)
+    if not isinstance(step, Insert) or topic not in published:
+        return replace(step, bookkeeping=True)
+    return Publish(
+        step.index,
+        topic,
+        map_inserted_row(step, service.tables[step.table]),
+        f"{service.name}.{step.table}",
+        required=step.required,
+        compensates=step.compensates,
+        on_error=step.on_error,
+    )

@@ -1,18 +1,24 @@
-"""The calls by which a subscriber passes its message on, and each callee as such a subscriber.
+"""The operations to which a message is handed on, and each of them as a subscriber of it.
 
-A copy of a callee starts with two further steps, which skip the messages that its caller filters.
+A copy starts with three further steps. Two skip the messages that are filtered on the way. The
+third reads the values that are no fields of the message, from a table that no step writes.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import is_input_function
-from retrycheck.analysis.reachability import collect_reached_steps
-from retrycheck.model.declarations import External, Operation
-from retrycheck.model.expressions import Expression, InputField, Unary, join_conditions
+from retrycheck.analysis.handoffs import HandoffSummary
+from retrycheck.model.declarations import FieldType, Operation, Table
+from retrycheck.model.expressions import (
+    BindingMember,
+    Expression,
+    InputField,
+    Unary,
+    join_conditions,
+)
 from retrycheck.model.intent import OperationCounts
 from retrycheck.model.rewriting import (
     NO_INDEX,
@@ -21,134 +27,138 @@ from retrycheck.model.rewriting import (
     replace_operands,
     substitute_operands,
 )
-from retrycheck.model.steps import Call, If, Let, Return, Step, map_steps
-from retrycheck.model.type_channels import FILTER_NOTE, remove_type_suffixes
-from retrycheck.relations.index import ModelIndex
-from retrycheck.relations.profiles import ServiceProfile
-from retrycheck.relations.skipped_work import can_do_work
+from retrycheck.model.steps import If, Let, Read, Return, Step, map_steps
+from retrycheck.model.type_channels import add_type_suffix, remove_type_suffixes
 from retrycheck.schema.edits import Edit
-from retrycheck.schema.requirements import get_service_name
 
-_GUARD_LENGTH = 2
+_PREFIX_LENGTH = 3
+# No model can use this name for a binding or a table.
+_SENT_VALUES = "sent values"
 
 
 class Forwarding(NamedTuple):
-    """`caller` has no steps. `guard` skips the messages for which it does not make `call`.
+    """The messages of `origin` that meet `conditions` give `target` an input with `values`.
 
-    That call reaches its target through `adapters`.
+    `origin` is a subscriber without steps. The step at `step_index` of `sender`, which is `origin`
+    or a copy, hands them on. The `sender` of the subscriber for a job table is empty.
     """
 
-    caller: Operation
-    call: Call
-    guard: tuple[Step, ...]
-    adapters: tuple[str, ...] = ()
+    origin: Operation
+    sender: str
+    step_index: int
+    target: str
+    values: dict[str, Expression]
+    conditions: tuple[Expression, ...] = ()
+    type_filter: If | None = None
 
     @property
-    def route(self) -> tuple[str, ...]:
-        return self.caller.name, *self.adapters, self.call.target
+    def name(self) -> str:
+        return add_type_suffix(self.target, self.origin.name)
 
     @property
     def fields(self) -> dict[Expression, Expression]:
-        return {InputField(name): value for name, value in self.call.values.items()}
+        return {InputField(name): value for name, value in self.values.items()}
 
 
-def list_forwardings(
-    profile: ServiceProfile | None, externals: Mapping[str, External]
-) -> list[Forwarding]:
-    if profile is None:
-        return []
-    return [
-        Forwarding(replace(profile.service.operations[name], steps=()), call, guard)
-        for names in profile.subscribers.values()
-        for name in names
-        for call, guard in _iter_forwarding_calls(profile, name, externals)
-    ]
+def format_job_topic(service: str, table: str) -> str:
+    return add_type_suffix(table, service)
 
 
-def skip_adapters(source: ModelIndex, forwarding: Forwarding) -> Forwarding:
-    """Follow the call through each callee that always passes it on, and does nothing else."""
-    while True:
-        name = forwarding.call.target
-        profile = source.profiles[get_service_name(name)]
-        match list(_iter_forwarding_calls(profile, name, source.model.externals)):
-            case [(inner, (Let(), _))] if inner.target not in forwarding.route:
-                values = {
-                    n: replace_operands(v, forwarding.fields) for n, v in inner.values.items()
-                }
-                call = replace(forwarding.call, target=inner.target, values=values)
-                forwarding = forwarding._replace(call=call, adapters=(*forwarding.adapters, name))
-            case _:
-                return forwarding
+def iter_forwardings(
+    origin: Operation, get_summary: Callable[[str], HandoffSummary], is_job: bool
+) -> Iterator[Forwarding]:
+    """Yield the first route to each worker. With `is_job`, `origin` stands for a poller."""
+    fields: dict[str, Expression] = {name: InputField(name) for name in origin.input.fields}
+    found, visited = [Forwarding(origin, "", NO_INDEX, origin.name, fields)], {origin.name}
+    for outer in found:
+        is_copied = is_job or outer is not found[0]
+        yield from [outer] * is_copied
+        for handoff in get_summary(outer.target).handoffs:
+            if handoff.target in visited or not get_summary(handoff.target).is_worker:
+                continue
+            visited.add(handoff.target)
+            values = {n: replace_operands(v, outer.fields) for n, v in handoff.values.items()}
+            conditions = (replace_operands(each, outer.fields) for each in handoff.conditions)
+            forwarding = Forwarding(
+                origin,
+                outer.name if is_copied else origin.name,
+                handoff.step_index,
+                handoff.target,
+                {
+                    name: value if is_input_function(value) else BindingMember(_SENT_VALUES, name)
+                    for name, value in values.items()
+                },
+                (*outer.conditions, *filter(is_input_function, conditions)),
+                outer.type_filter or handoff.type_filter,
+            )
+            found.append(forwarding)
 
 
-def _iter_forwarding_calls(
-    profile: ServiceProfile, name: str, externals: Mapping[str, External]
-) -> Iterator[tuple[Call, tuple[Step, ...]]]:
-    """Yield each call of an operation that is the only work on its paths, with its guard."""
-    if not profile.footprints[name].callees:
-        return
-    # A `let` can name a field that the call passes on.
-    flow = profile.get_normal_profile().get_data_flow(name)
-    work = [step for step in flow.steps if can_do_work(step, externals)]
-    for call in (step for step in work if isinstance(step, Call) and step.calls_operation):
-        is_alone = not any(step is not call and flow.can_both_run(step, call) for step in work)
-        if is_alone and all(map(is_input_function, call.values.values())):
-            yield call, _create_guard(flow, call)
+def convert_callee(callee: Operation, forwarding: Forwarding) -> tuple[Operation, dict[str, Table]]:
+    """Return the copy, and the table of its further values.
 
-
-def _create_guard(flow: DataFlow, call: Call) -> tuple[Step, ...]:
-    """A condition on a row or a result is omitted, so the copy gets more messages."""
-    branches = (step for step in flow.list_dependencies(call) if isinstance(step, If))
-    tests = [
-        (branch, is_true)
-        for branch in branches
-        if is_input_function(branch.condition)
-        for is_true in (False, True)
-        if call.index not in collect_reached_steps(flow, {branch.condition: not is_true})
-    ]
-    if not tests:
-        return (Let(NO_INDEX, ()),) * _GUARD_LENGTH
-    if len(tests) == 1 and tests[0][0].note == FILTER_NOTE:
-        return (tests[0][0],)
-    parts = (b.condition if is_true else Unary("not", b.condition) for b, is_true in tests)
-    ending = Return(NO_INDEX, "filtered", rejected=True)
-    return (If(NO_INDEX, Unary("not", join_conditions(parts)), (ending,)),)
-
-
-def convert_callee(name: str, callee: Operation, forwarding: Forwarding) -> Operation:
-    """Of the requirements of `callee`, it keeps those whose key is passed on as it is."""
-    requirements, fields = dict(forwarding.caller.requirements), forwarding.fields
+    Of the requirements of `callee`, it keeps those whose key is passed on as it is.
+    """
+    origin, fields = forwarding.origin, forwarding.fields
+    requirements = dict(origin.requirements)
     for kind, requirement in callee.requirements.items():
         key = [fields.get(InputField(each)) for each in requirement.key]
         names = tuple(part.name for part in key if isinstance(part, InputField))
         if len(names) == len(key):
             requirements[kind] = replace(requirement, key=names)
+    columns = {
+        name: _convert_field_type(callee.input.fields[name])
+        for name, value in forwarding.values.items()
+        if isinstance(value, BindingMember)
+    }
+    table = add_type_suffix(_SENT_VALUES, f"{callee.name} of {origin.name}")
+    identity = tuple(map(InputField, origin.input.identity))
+    read = Read(NO_INDEX, table, identity, binding=_SENT_VALUES) if columns else Let(NO_INDEX, ())
     steps = map_steps(callee.steps, lambda step: substitute_operands(step, fields))
-    guard = map_steps(forwarding.guard, lambda step: replace(step, index=NO_INDEX))
-    return replace(
-        forwarding.caller,
-        name=name,
-        steps=renumber_steps((*guard, *steps))[0],
+    steps = renumber_steps((*_create_guard(forwarding), read, *steps))[0]
+    copy = replace(
+        origin,
+        name=forwarding.name,
+        steps=steps,
         requirements=requirements,
         opt_outs=callee.opt_outs,
     )
+    key_columns = tuple(f"{name} of the message" for name in origin.input.identity)
+    return copy, {table: Table(key_columns, columns, "present")} if columns else {}
+
+
+def _convert_field_type(field: FieldType) -> FieldType:
+    """A column has no namespace, and neither of the kinds of a field alone."""
+    if field.kind in ("unique", "sequence"):
+        return FieldType("string" if field.kind == "unique" else "int")
+    return replace(field, namespace="", message_types=())
+
+
+def _create_guard(forwarding: Forwarding) -> tuple[Step, ...]:
+    if not forwarding.conditions:
+        return (Let(NO_INDEX, ()),) * 2
+    if forwarding.type_filter and len(forwarding.conditions) == 1:
+        return map_steps((forwarding.type_filter,), lambda step: replace(step, index=NO_INDEX))
+    ending = Return(NO_INDEX, "filtered", rejected=True)
+    return (If(NO_INDEX, Unary("not", join_conditions(forwarding.conditions)), (ending,)),)
 
 
 def convert_counts(counts: OperationCounts, forwarding: Forwarding) -> OperationCounts:
     fields = forwarding.fields
     counts = map_count_expressions(counts, lambda _, value: replace_operands(value, fields))
     shifted = (
-        each if each.index is None else replace(each, index=each.index + _GUARD_LENGTH)
+        each if each.index is None else replace(each, index=each.index + _PREFIX_LENGTH)
         for each in counts.counts
     )
     return OperationCounts(
         tuple(shifted),
-        tuple(replace(key, index=key.index + _GUARD_LENGTH) for key in counts.effect_keys),
+        tuple(replace(key, index=key.index + _PREFIX_LENGTH) for key in counts.effect_keys),
     )
 
 
-def restore_step_index(edit: Edit) -> Edit:
-    """Let `edit` name the step of a callee in place of that of its copy."""
+def restore_step_index(edit: Edit) -> Edit | None:
+    """Let `edit` name the step of a callee in place of that of its copy, if it has that step."""
     if edit.step is None or edit.step.operation == remove_type_suffixes(edit.step.operation):
         return edit
-    return replace(edit, step=replace(edit.step, index=edit.step.index - _GUARD_LENGTH))
+    index = edit.step.index - _PREFIX_LENGTH
+    return replace(edit, step=replace(edit.step, index=index)) if index >= 0 else None

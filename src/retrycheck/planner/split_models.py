@@ -1,8 +1,7 @@
 """Builds the model in which each type of message or request has a channel of its own."""
 
-import itertools
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import TypeVar
 from weakref import WeakKeyDictionary
@@ -11,23 +10,21 @@ from msgspec.structs import replace
 
 from retrycheck.analysis.data_flows import is_marked_as_work
 from retrycheck.analysis.footprints import Channel
-from retrycheck.analysis.selectors import Selector, find_selector
 from retrycheck.model.declarations import Message, Model, Operation, Service
-from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.intent import OperationCounts
 from retrycheck.model.linking.indexes import find_changed_facts, update_entries, update_sorted
-from retrycheck.model.rewriting import map_count_expressions
-from retrycheck.model.steps import Let, get_step_target, iter_steps
+from retrycheck.model.rewriting import map_count_expressions, remove_steps
+from retrycheck.model.steps import Call, Let, get_step_target, iter_steps
 from retrycheck.model.type_channels import (
     get_message_type,
     list_message_types,
-    mark_selector,
     narrow_fact,
     remove_type_suffixes,
     specialize_expression,
     split_operation,
     split_topics,
 )
+from retrycheck.planner.selected_channels import Receiver, list_selecting_receivers, select_channels
 from retrycheck.planner.written_models import (
     WrittenModel,
     find_edited_services,
@@ -37,13 +34,11 @@ from retrycheck.planner.written_models import (
 from retrycheck.relations.index import ModelIndex, list_replaced_keys
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.facts import FactPath, FactValue
-from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import compute_digest
 
 _K = TypeVar("_K")
 _V = TypeVar("_V")
-_SELECTORS = WeakKeyDictionary[ServiceProfile, list[tuple[Channel, Selector]]]()
 _LINTED_OPERATIONS = WeakKeyDictionary[ServiceProfile, Collection[str]]()
 # The facts of the channels or handlers of one topic or service. `None` deletes a fact.
 _TypedFacts = dict[FactPath, FactValue | None]
@@ -53,12 +48,13 @@ _TypedFacts = dict[FactPath, FactValue | None]
 class SplitModel(WrittenModel):
     """`messages` has the channels with types, and `typed_topics` those with declared `messages`.
 
-    `handlers` has, for each split service, the input of each handler of one type. `topics` and
-    `selectors` are by declared name, and `facts` by a section and the name of a topic or service.
+    `handlers` has, for each split service, the input of each handler of one type. `topics` is by
+    channel, `selectors` and `own_topics` by service, and `facts` by a section and one of those.
     """
 
     typed_topics: dict[Channel, Message]
-    selectors: dict[str, list[tuple[Channel, Selector]]]
+    selectors: dict[str, list[Receiver]]
+    own_topics: dict[str, dict[str, str]]
     messages: dict[Channel, Message]
     topics: dict[str, dict[str, Message]]
     handlers: dict[str, dict[str, Message]]
@@ -68,25 +64,29 @@ class SplitModel(WrittenModel):
 def split_model(source: ModelIndex, previous: SplitModel | None) -> SplitModel:
     """A selector only splits a receiver, which few lints of other services would notice."""
     model, edited = source.model, find_edited_services(previous, source.model)
-    old = previous or SplitModel(model, model, set(), {}, {}, {}, {}, {}, {})
+    old = previous or SplitModel(model, model, set(), {}, {}, {}, {}, {}, {}, {})
     has_topics = previous is not None and old.declared.topics is model.topics
     typed_topics = old.typed_topics if has_topics else _map_typed_topics(model)
     profiles = source.relations.profiles
     selectors = update_sorted(
         old.selectors,
-        {n: (n in profiles and _list_selectors(profiles[n])) or None for n in edited},
+        {n: (n in profiles and list_selecting_receivers(profiles[n])) or None for n in edited},
     )
-    messages = typed_topics | _map_selected_channels(source, selectors.values())
+    selected, own_topics = select_channels(source, selectors)
+    messages = typed_topics | selected
     channels: list[Channel] = list_replaced_keys(old.messages, messages)
     services, handlers = dict[str, Service | None](), dict[str, dict[str, Message] | None]()
-    for name in edited.union(*(_list_channel_users(source, channel) for channel in channels)):
+    users = (_list_channel_users(source, channel) for channel in channels)
+    for name in edited.union(*users, list_replaced_keys(old.own_topics, own_topics)):
         services[name], handlers[name] = (service := model.services.get(name)), None
-        if service and (own := sorted(messages.keys() & source.profiles[name].channels)):
-            used = {channel: messages[channel] for channel in own}
-            digest = compute_digest((service.digest, list(used.items())))
+        moved = own_topics.get(name, {})
+        moved_channels = {Channel(topic, is_topic=True) for topic in moved.values()}
+        if service and (own := messages.keys() & source.profiles[name].channels | moved_channels):
+            used = {channel: messages[channel] for channel in sorted(own)}
+            digest = compute_digest((service.digest, list(used.items()), moved))
             known = old.model.services.get(name)
             if known is None or known.digest != digest:
-                known = _split_service(service, used, digest)
+                known = _split_service(service, used, moved, digest)
             services[name] = known
             handlers[name] = {
                 n: o.input for n, o in known.operations.items() if get_message_type(o)
@@ -98,6 +98,7 @@ def split_model(source: ModelIndex, previous: SplitModel | None) -> SplitModel:
     topics, all_handlers = update_entries(old.topics, split), update_entries(old.handlers, handlers)
     owners = {("topics", name) for name in names} | {("operations", name) for name in handlers}
     owners.update(map(_get_fact_owner, find_changed_facts(old.declared.facts, model.facts)))
+    owners |= {("topics", n) for n in topics if ("topics", remove_type_suffixes(n)) in owners}
     inputs = {"topics": topics, "operations": all_handlers}
     changes = {
         owner: own_facts or None
@@ -124,7 +125,16 @@ def split_model(source: ModelIndex, previous: SplitModel | None) -> SplitModel:
     )
     linted = set(model.services if typed_topics else all_handlers)
     return SplitModel(
-        model, written, linted, typed_topics, selectors, messages, topics, all_handlers, typed_facts
+        model,
+        written,
+        linted,
+        typed_topics,
+        selectors,
+        own_topics,
+        messages,
+        topics,
+        all_handlers,
+        typed_facts,
     )
 
 
@@ -166,7 +176,10 @@ def _iter_distinct_copies(
     siblings = [n for n in peers if declared.footprints[n].input_channel == footprint.input_channel]
     variants = list[object]()
     for message_type, handler in copies[name].items():
-        variant = [handler.steps, *(copies[each][message_type].steps for each in siblings)]
+        variant = [
+            handler.steps,
+            *(copies[each].get(message_type, handler).steps for each in siblings),
+        ]
         if variant not in variants:
             variants.append(variant)
             yield handler.name
@@ -189,67 +202,31 @@ def _map_typed_topics(model: Model) -> dict[Channel, Message]:
     return {Channel(n, True): each for n, each in model.topics.items() if list_message_types(each)}
 
 
-def _map_selected_channels(
-    index: ModelIndex, candidates: Iterable[list[tuple[Channel, Selector]]]
-) -> dict[Channel, Message]:
-    """Return the channels whose receiver has one of `candidates` as its selector."""
-    selectors: dict[Channel, Selector] = {}
-    for channel, selector in itertools.chain.from_iterable(candidates):
-        extended = selectors.copy()
-        if channel not in selectors and _add_selector(index, extended, channel, selector):
-            selectors = extended
-    get_message = index.relations.get_message
-    return {c: _mark_selector(get_message(c), *selector) for c, selector in selectors.items()}
-
-
-_mark_selector = memoize_by_identity(4096)(mark_selector)
-
-
 def _list_channel_users(index: ModelIndex, channel: Channel) -> list[str]:
-    receivers = index.subscribing_services.get(channel.name, ())
+    receivers = index.subscribing_services.get(remove_type_suffixes(channel.name), ())
     return [
         *index.sending_services.get(channel, ()),
         *(receivers if channel.is_topic else [get_service_name(channel.name)]),
     ]
 
 
-def _list_selectors(profile: ServiceProfile) -> list[tuple[Channel, Selector]]:
-    if profile not in _SELECTORS:
-        _SELECTORS[profile] = [
-            (profile.footprints[name].input_channel, selector)
-            for name, operation in profile.service.operations.items()
-            if (selector := find_selector(operation, profile.get_data_flow(name)))
-        ]
-    return _SELECTORS[profile]
-
-
-def _add_selector(
-    index: ModelIndex, selectors: dict[Channel, Selector], channel: Channel, selector: Selector
-) -> bool:
-    """Tell whether each send has a known type, once the senders that forward it are split too."""
-    if channel in selectors or list_message_types(index.relations.get_message(channel)):
-        return selectors.get(channel) == selector
-    selectors[channel] = selector
-    for service in index.sending_services.get(channel, ()):
-        profile = index.profiles[service]
-        for name in profile.senders.get(channel, ()):
-            footprint, is_poller = profile.footprints[name], name in profile.pollers
-            for value in (send.values[selector.field] for send in footprint.sends[channel]):
-                if isinstance(value, InputField) and not is_poller:
-                    forwarded = selector._replace(field=value.name)
-                    if not _add_selector(index, selectors, footprint.input_channel, forwarded):
-                        return False
-                elif not (isinstance(value, Constant) and value.value in selector.values):
-                    return False
-    return True
-
-
-def _split_service(service: Service, messages: Mapping[Channel, Message], digest: bytes) -> Service:
+def _split_service(
+    service: Service,
+    messages: Mapping[Channel, Message],
+    own_topics: Mapping[str, str],
+    digest: bytes,
+) -> Service:
     topics, callees = (
         {channel.name: each for channel, each in messages.items() if channel.is_topic == is_topic}
         for is_topic in (True, False)
     )
-    handlers = {n: split_operation(o, topics, callees) for n, o in service.operations.items()}
+    originals = service.operations | {
+        name: replace(service.operations[name], topic=topic) for name, topic in own_topics.items()
+    }
+    handlers = {
+        name: [_remove_untyped_calls(each, callees) for each in split_operation(o, topics, callees)]
+        for name, o in originals.items()
+    }
     operations, counts = {}, {}
     for name, group in handlers.items():
         for handler in group:
@@ -261,7 +238,7 @@ def _split_service(service: Service, messages: Mapping[Channel, Message], digest
             }
             operations[handler.name] = replace(handler, requirements=requirements)
             if name in service.counts:
-                original = service.operations[name]
+                original = originals[name]
                 marked = (topics if original.topic else callees).get(original.topic or name)
                 counts[handler.name] = _specialize_counts(handler, marked, service.counts[name])
     return replace(
@@ -272,6 +249,14 @@ def _split_service(service: Service, messages: Mapping[Channel, Message], digest
         counts=counts,
         open_requests=tuple(each.name for name in service.open_requests for each in handlers[name]),
     )
+
+
+def _remove_untyped_calls(handler: Operation, callees: Container[str]) -> Operation:
+    """A call without a literal in the selector names none of the handlers of its target."""
+    calls = (step for step in iter_steps(handler.steps) if isinstance(step, Call))
+    if indexes := {call.index for call in calls if call.target in callees}:
+        return replace(handler, steps=remove_steps(handler.steps, indexes))
+    return handler
 
 
 def _specialize_counts(

@@ -60,7 +60,7 @@ class Form(NamedTuple):
         _list_operations
     )
     collect_shared_work: Callable[[Service, Service], Container[tuple[str, str]]] = lambda *_: ()
-    restore_step: Callable[[Edit], Edit] = lambda edit: edit
+    restore_step: Callable[[Edit], Edit | None] = lambda edit: edit
 
 
 FORMS = (
@@ -205,13 +205,17 @@ def _update_differences(
 
 
 def _restore_names(form: Form, hazard: Hazard, model: Model) -> Hazard:
-    consumed = (form.restore_path(fact.path) for fact in hazard.consumed_facts)
+    """No model can declare the facts of the topic of a job table, or those of its subscriber."""
+    paths = (form.restore_path(fact.path) for fact in hazard.consumed_facts)
+    consumed = filter(model.facts.__contains__, paths)
+    missing = tuple(dict.fromkeys(map(form.restore_path, hazard.missing_facts)))
+    is_declarable = all(name in model.topics for section, name, _ in missing if section == "topics")
     return replace(
         hazard,
         operation=remove_type_suffixes(hazard.operation),
         target=remove_type_suffixes(hazard.target),
         reason=format_type_suffixes(hazard.reason),
-        missing_facts=tuple(dict.fromkeys(map(form.restore_path, hazard.missing_facts))),
+        missing_facts=missing if is_declarable else (),
         consumed_facts=tuple(Fact(path, model.facts[path]) for path in dict.fromkeys(consumed)),
-        edits=tuple(restore_edit(form.restore_step(edit)) for edit in hazard.edits),
+        edits=tuple(map(restore_edit, filter(None, map(form.restore_step, hazard.edits)))),
     )

@@ -71,7 +71,7 @@ def find_excluding_facts(relations: Relations, callee: str) -> set[Fact] | None:
     for name in names:
         if relations.compensating_services.get(name):
             return None
-        for caller in (*_iter_callers(relations, name), *_iter_enqueuers(relations, name)):
+        for caller in _iter_senders(relations, name):
             if relations.facts.get(path := _get_fact_path(caller.name)) == "excluded":
                 facts.add(Fact(path, "excluded"))
             elif caller.topic or _overtakes_send(relations, caller.name, callee):
@@ -123,12 +123,13 @@ def _iter_pending_receivers(
 
 @derive_relation()
 def _map_called_operations(relations: Relations, service: str) -> Mapping[str, list[str]]:
-    """Return, by topic, the requests of `service` that the calls of a subscriber reach."""
+    """Return, by topic, the writers in `service` that the calls and jobs of a subscriber reach."""
     called: dict[str, list[str]] = {}
     footprints = relations.profiles[service].footprints
-    for request in (n for n, each in footprints.items() if each.is_request and each.written_tables):
+    handlers = (n for n, each in footprints.items() if not each.input_channel.is_topic)
+    for request in (name for name in handlers if footprints[name].written_tables):
         names = [request]
-        for caller in (caller for name in names for caller in _iter_callers(relations, name)):
+        for caller in (caller for name in names for caller in _iter_senders(relations, name)):
             if caller.topic:
                 called.setdefault(caller.topic, []).append(request)
             elif caller.name not in names:
@@ -165,6 +166,11 @@ def list_ignored_rejections(relations: Relations, name: str, callee: Callee) -> 
                     if not any(_is_reaction(flow.steps[index]) for index in indexes):
                         statuses.add(status)
     return tuple(sorted(statuses))
+
+
+def _iter_senders(relations: Relations, name: str) -> Iterator[Operation]:
+    yield from _iter_callers(relations, name)
+    yield from _iter_enqueuers(relations, name)
 
 
 def _iter_callers(relations: Relations, callee: str) -> Iterator[Operation]:

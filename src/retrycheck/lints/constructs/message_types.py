@@ -43,10 +43,14 @@ def iter_typed_forms(slice_: Slice, consumed_facts: Sequence[Fact]) -> Iterator[
         return
     topics = {o.topic: o.input for o in operations if o.topic and list_message_types(o.input)}
     requests: dict[str, Message] = {}
+    needs_search = bool(topics)
     for each in operations:
         if each.topic not in topics and (selector := _find_own_selector(each)):
             messages = topics if each.topic else requests
-            messages[each.topic or each.name] = mark_selector(each.input, *selector)
+            messages[each.topic or each.name] = mark_selector(
+                each.input, selector.field, selector.values
+            )
+            needs_search |= selector.has_meeting_jobs
     if not (topics or requests):
         return
     # A slice has only what its callers see of a callee, so no call is split.
@@ -59,7 +63,9 @@ def iter_typed_forms(slice_: Slice, consumed_facts: Sequence[Fact]) -> Iterator[
     ordered = {
         f.path[1] for f in consumed_facts if (f.path[0], f.path[2]) == ("topics", "ordering")
     }
-    is_serial = any(each.topic in ordered and len(handlers[each.name]) > 1 for each in operations)
+    is_serial = not needs_search or any(
+        each.topic in ordered and len(handlers[each.name]) > 1 for each in operations
+    )
     members = [handler for group in handlers.values() for handler in group]
     callees = slice_.callees | {
         each.name: slice_.callees[name]

@@ -1,5 +1,4 @@
 # An address is added for a user who was read as active, after the purge that a job has requested.
-# expected failure: some lints do not follow a job whose poller calls a request
 # expect users.add_address/race_freedom: not_proven
 services:
   users:

@@ -1,0 +1,119 @@
+"""The steps by which an operation hands work on: a call of a request, and the insert of a job.
+
+A job table is one into which others than its pollers only insert.
+"""
+
+from collections.abc import Collection, Iterator, Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from retrycheck.analysis.data_flows import DataFlow, get_data_flow, is_marked_as_work
+from retrycheck.analysis.footprints import is_input_function
+from retrycheck.analysis.reachability import collect_reached_steps, decide_condition
+from retrycheck.model.declarations import Operation, Service, Table
+from retrycheck.model.expressions import (
+    Constant,
+    Expired,
+    Expression,
+    RowColumn,
+    Unary,
+    iter_nodes,
+)
+from retrycheck.model.steps import Call, If, Insert, Step, Write, iter_steps
+from retrycheck.model.type_channels import FILTER_NOTE
+from retrycheck.schema.values import Scalar
+
+
+class Handoff(NamedTuple):
+    """The step at `step_index` gives `target` an input with `values`.
+
+    `conditions` are the tests of fields on its path, and `type_filter` is that of `messages`.
+    """
+
+    step_index: int
+    target: str
+    values: dict[str, Expression]
+    conditions: tuple[Expression, ...]
+    type_filter: If | None
+
+
+class HandoffSummary(NamedTuple):
+    """`operation` has no steps. `is_worker` is false for a query, and for an input with lists."""
+
+    operation: Operation
+    handoffs: tuple[Handoff, ...]
+    is_worker: bool
+
+
+def summarize_handoffs(service: Service) -> dict[str, HandoffSummary]:
+    """`service` is in normal form, so no `let` names a field that a step passes on."""
+    pollers = map_job_pollers(service.operations.values(), service.tables)
+    return {
+        name: HandoffSummary(
+            replace(operation, steps=()),
+            tuple(_iter_handoffs(service, operation, pollers)),
+            not operation.input.lists and any(map(is_marked_as_work, iter_steps(operation.steps))),
+        )
+        for name, operation in service.operations.items()
+    }
+
+
+def map_job_pollers(
+    operations: Collection[Operation], tables: Mapping[str, Table]
+) -> dict[str, list[Operation]]:
+    """Return the pollers of each job table. `operations` has each writer of its table."""
+    pollers: dict[str, list[Operation]] = {}
+    for operation in operations:
+        if operation.poll and tables[operation.poll.table].role is None:
+            pollers.setdefault(operation.poll.table, []).append(operation)
+    for operation in operations if pollers else ():
+        for write in (step for step in iter_steps(operation.steps) if isinstance(step, Write)):
+            is_poller = operation.poll is not None and operation.poll.table == write.table
+            if is_poller == (isinstance(write, Insert) and write.on_conflict != "update"):
+                pollers.pop(write.table, None)
+    return pollers
+
+
+def map_inserted_row(insert: Insert, table: Table) -> dict[str, Expression]:
+    omitted: dict[str, Expression] = dict.fromkeys(table.columns, Constant(None))
+    return omitted | insert.values | dict(zip(table.key, insert.key, strict=True))
+
+
+def _iter_handoffs(
+    service: Service, operation: Operation, pollers: dict[str, list[Operation]]
+) -> Iterator[Handoff]:
+    for step in iter_steps(operation.steps):
+        if isinstance(step, Call) and step.calls_operation:
+            yield _create_handoff(get_data_flow(operation), step, step.target, step.values)
+        elif isinstance(step, Insert) and step.table in pollers:
+            row = map_inserted_row(step, service.tables[step.table])
+            for poller in (each for each in pollers[step.table] if selects_new_row(each, row)):
+                yield _create_handoff(get_data_flow(operation), step, poller.name, row)
+
+
+def selects_new_row(poller: Operation, row: dict[str, Expression]) -> bool:
+    """A sweeper, which waits for `expired()`, gets only the rows that no other step has ended."""
+    where = (poller.poll and poller.poll.where) or Constant(True)
+    known: dict[Expression, Scalar] = {
+        RowColumn(name): value.value for name, value in row.items() if isinstance(value, Constant)
+    }
+    is_selected = decide_condition(get_data_flow(poller), where, known)
+    return Expired() not in iter_nodes([where]) if is_selected is None else is_selected
+
+
+def _create_handoff(
+    flow: DataFlow, step: Step, target: str, values: dict[str, Expression]
+) -> Handoff:
+    """A condition on a row or a result is omitted, so it stands for more inputs than `step`."""
+    branches = (each for each in flow.list_dependencies(step) if isinstance(each, If))
+    tests = [
+        (branch, is_true)
+        for branch in branches
+        if is_input_function(branch.condition)
+        for is_true in (False, True)
+        if step.index not in collect_reached_steps(flow, {branch.condition: not is_true})
+    ]
+    conditions = (b.condition if is_true else Unary("not", b.condition) for b, is_true in tests)
+    type_filter = next((branch for branch, _ in tests if branch.note == FILTER_NOTE), None)
+    return Handoff(step.index, target, values, tuple(conditions), type_filter)
