@@ -9,7 +9,7 @@ from urllib.parse import urlencode
 
 import pytest
 
-from retrycheck.client.limits import MAX_REQUEST_BYTES
+from retrycheck.client.limits import MAX_REQUEST_BYTES, MAX_REQUEST_STRING_COUNT
 from tests.support.api import REPORT, Api
 from tests.support.cluster import get_metric
 from tests.support.fuzzing import JSON_ATOMS, create_generator, mutate_frame, mutate_json
@@ -242,6 +242,18 @@ def test_oversized_body_is_refused_before_it_is_sent(api):
     assert (status, f"{MAX_REQUEST_BYTES:,}" in reply["message"]) == (413, True)
     assert api.call("POST", "/v1/blobs", iter([b"{}"]))[0] == 411
     assert api.call("POST", "/v1/blobs", b"{}", {"Content-Encoding": "gzip"})[0] == 400
+
+
+@pytest.mark.parametrize("suffix", ["", '"', "\\"])
+def test_body_with_too_many_strings_is_refused_before_it_is_decoded(api, suffix):
+    files = {f"{index}{suffix}": suffix for index in range(MAX_REQUEST_STRING_COUNT // 2)}
+    status, reply = api.call("POST", "/v1/runs", {"files": files})
+    assert (status, f"{MAX_REQUEST_STRING_COUNT + 1:,}" in reply["message"]) == (413, True)
+
+
+def test_quotes_in_a_file_do_not_count_as_strings(api):
+    files = {"a.yaml": "# " + '\\"' * 3 * MAX_REQUEST_STRING_COUNT}
+    assert "id" in api.call("POST", "/v1/runs", {"files": files})[1]
 
 
 @pytest.mark.parametrize("wait", ["nan", "-1", "61", "soon"])

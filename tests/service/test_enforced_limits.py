@@ -137,8 +137,22 @@ def test_growing_planner_is_killed_and_its_run_gets_a_report(sqlite_deployment, 
     wait_until(faults.list_pids)
     assert_proven(other, other.submit_run(create_unique_files()).id)
     wait_until(lambda: client.get_status(run_id).has_ended)
-    assert get_causes(client.wait_for_report(run_id)) == ["fault"] * 2
+    assert get_causes(report := client.wait_for_report(run_id)) == ["fault"] * 2
+    assert "use servers with more memory" in repr(report)
     assert faults.list_running_processes() == []
+
+
+def test_large_model_that_exhausts_the_machine_is_refused_with_that_cause(
+    sqlite_deployment, faults
+):
+    prelude = faults.prelude + PLANNER_LIMITS + PLANNER_FAULTS["load"]
+    prelude += "limits.measure_free_fraction = lambda: 0.01"
+    _, client, other = start_service(sqlite_deployment, prelude)
+    files = {f"growing_{name}": content for name, content in create_large_files().items()}
+    run_id = client.submit_run(files, deadline_seconds=3600).id
+    wait_until(lambda: client.get_status(run_id).has_ended, 300)
+    assert "use servers with more memory" in client.get_status(run_id).error
+    assert_proven(other, other.submit_run(create_unique_files()).id)
 
 
 def test_looping_planner_ends_with_its_server(sqlite_deployment, faults):

@@ -3,7 +3,7 @@
 A run that was computing when its planner failed is executed again on a planner of its own, where it
 harms no other run. A run that was only waiting is isolated later. If a run keeps failing, or keeps
 losing its server, its report lists every obligation as unknown. So does that of a run whose planner
-ignores its deadline or its cancellation.
+ignores its deadline or its cancellation, or that alone exceeds the memory of a planner.
 Only a model that is damaged or cannot be loaded ends as `failed`, without a report.
 """
 
@@ -23,6 +23,7 @@ from retrycheck.pipeline.phases import PhaseTimer
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.policy import Owners
 from retrycheck.service import slow_checks
+from retrycheck.service.planner.channel import CallError
 from retrycheck.service.planner.handle import Planner
 from retrycheck.service.planner.limits import OVERDUE_FACTOR, compute_stall_limit
 from retrycheck.service.planner.messages import (
@@ -57,6 +58,10 @@ _FAILED_OVERRUN_COUNT = 2
 # A planner that still answers may be computing for other runs, so it gets this much more time.
 _SHARED_OVERDUE_FACTOR = 6
 _DEADLINE_POLL_SECONDS = 0.5
+_MEMORY_ERROR = (
+    "planning the model needs more than the {:,} MiB that the server could give it; "
+    "use servers with more memory, or divide the model"
+)
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -93,8 +98,9 @@ class RunExecution:
         # Expires to end the use of one planner, or the wait for one.
         self._attempt: asyncio.Timeout | None = None
         self._is_wide = False
-        # How many planners the run has held past its deadline or its cancellation.
+        # How many planners the run has held past its deadline, its cancellation or their memory.
         self._overrun_count = 0
+        self._memory_error: str | None = None
         self._head_manifest = b""
         self._has_peer_servers = has_peer_servers
         self._outages, self._earlier_outage_seconds = outages, outages.measure_seconds()
@@ -265,11 +271,18 @@ class RunExecution:
             except TimeoutError:
                 if not attempt.expired():
                     raise
+            except CallError:
+                byte_count = self._planner.monitor.excessive_bytes if self._planner else 0
+                if not (byte_count and (self._is_isolated() or self._overrun_count)):
+                    raise
+                self._memory_error = _MEMORY_ERROR.format(byte_count // 2**20)
+                self._overrun_count, self.is_transferable = self._overrun_count + 1, False
             finally:
                 self._attempt = None
             self._planner, self._run_key = None, secrets.token_hex(16)
             self.timer.start_phase("planner_queue")
-        return Outcome("failed", error="the checker cannot load the model within its deadline")
+        error = self._memory_error or "the checker cannot load the model within its deadline"
+        return Outcome("failed", error=error)
 
     async def _enforce_deadline(self, planner: Planner) -> None:
         """Leave a planner that does not end the run. It is stopped once no run is left on it."""
@@ -360,6 +373,8 @@ class RunExecution:
 
     def _get_fault_reason(self) -> str | None:
         lease = self.lease
+        if self._memory_error:
+            return f"A fault prevented a verdict: {self._memory_error}."
         if lease.crash_count >= FAULT_REPORT_CRASH_COUNT:
             return f"A fault prevented a verdict: the checker crashed {lease.crash_count} times."
         if lease.interruption_count >= FAULT_REPORT_INTERRUPTION_COUNT:

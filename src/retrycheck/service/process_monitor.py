@@ -16,11 +16,13 @@ class ProcessMonitor:
     """It counts intervals and CPU time, so neither a pause of the server nor load is a timeout.
 
     `busy_seconds` is the time for which the process or one of its children has computed, and
-    `stalled_seconds` the part of it since the process last answered.
+    `stalled_seconds` the part of it since the process last answered. `excessive_bytes` is its
+    memory if that has exceeded the limit, and otherwise 0.
     """
 
     def __init__(self, process: psutil.Process) -> None:
         self.busy_seconds = self.stalled_seconds = 0.0
+        self.excessive_bytes = 0
         self._process = process
         self._cpu_seconds = 0.0
         self._blocked_count = self._stopped_count = 0
@@ -52,5 +54,6 @@ class ProcessMonitor:
         if self.was_stopped or self._blocked_count >= _BLOCKED_INTERVAL_COUNT:
             return "is paused or blocked"
         if (byte_count := self.get_memory_bytes()) > memory_limit_bytes:
+            self.excessive_bytes = byte_count
             return f"uses {byte_count} bytes, over its limit of {memory_limit_bytes}"
         return None

@@ -90,6 +90,13 @@ def create_json_response(value: object, status: HTTPStatus = HTTPStatus.OK) -> w
 
 
 def _decode_json(body: bytes, body_type: type[_Body]) -> _Body:
+    # The decoder holds the GIL, for seconds if `body` has millions of strings.
+    if body.count(b'"') > 2 * limits.MAX_REQUEST_STRING_COUNT:
+        text = body.replace(b"\\\\", b"")
+        string_count = (text.count(b'"') - text.count(b'\\"')) // 2
+        check_limit(
+            "the number of strings in the request", string_count, limits.MAX_REQUEST_STRING_COUNT
+        )
     try:
         return msgspec.json.decode(body, type=body_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

@@ -117,6 +117,7 @@ def _list_limits() -> list[tuple[str, str]]:
             f"{_format_size(limits.MAX_REQUEST_BYTES)}, with `Content-Length` and without "
             "`Content-Encoding`",
         ),
+        ("JSON strings in a request body", f"{limits.MAX_REQUEST_STRING_COUNT:,}"),
         ("Body of a request for an excerpt", _format_size(limits.MAX_EXCERPT_REQUEST_BYTES)),
         ("Body of a request for a comparison", _format_size(limits.MAX_COMPARISON_REQUEST_BYTES)),
         ("Time to send a body, or to read 256 KiB of a reply", "120 s"),

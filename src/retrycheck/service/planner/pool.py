@@ -116,6 +116,7 @@ class PlannerPool:
                         await self._large_isolated_runs.acquire(call)
                 slot = await self.supply.create_slot(is_wide or (may_fork and call.size > 0))
                 resources.push_async_callback(slot.planner.stop)
+                slot.is_isolated = is_isolated
                 if is_wide:
                     slot.planner.lower_priority()
                 assignment = Assignment(slot, call)

@@ -62,6 +62,7 @@ class Slot:
     planned_seconds: float = 0.0
     base_manifest: bytes = b""
     base_time: float = 0.0
+    is_isolated: bool = False
 
     def __post_init__(self) -> None:
         self.planner.get_limits = self.compute_limits
@@ -69,7 +70,7 @@ class Slot:
     def compute_limits(self) -> PlannerLimits:
         size = max((each.call.size for each in self.assignments), default=self.assigned_size)
         is_loading = is_cold(self.warm_size, self.assigned_size)
-        return compute_limits(size, self.warm_memory_bytes, is_loading)
+        return compute_limits(size, self.warm_memory_bytes, is_loading, self.is_isolated)
 
     @property
     def is_stalled(self) -> bool:
