@@ -113,7 +113,7 @@ class KeyTypes:
         for use in uses:
             sources = tuple(self._collect_sources(use, part) for part in use.key)
             groups[use.target, len(sources)].setdefault(sources, use)
-        for group in groups.values():
+        for group in filter(_has_mixed_kinds, groups.values()):
             for first, second in combinations_with_replacement(group, 2):
                 relations = [
                     {
@@ -185,6 +185,12 @@ def iter_provider_keys(operations: Iterable[Operation]) -> Iterator[KeyUse]:
         for step in iter_steps(operation.steps):
             if isinstance(step, Call | Lookup) and step.key:
                 yield KeyUse(f"the key of {step.target}", operation, step.key)
+
+
+def _has_mixed_kinds(keys: Iterable[tuple[frozenset[_Source], ...]]) -> bool:
+    """Tell whether some position of `keys` has values of two kinds."""
+    positions = zip(*keys, strict=True)
+    return any(len({source.kind for part in parts for source in part}) > 1 for parts in positions)
 
 
 def _locate_field(operation: Operation, name: str) -> Hashable:

@@ -57,6 +57,11 @@ def _compare_serial_runs(slice_: Slice) -> LocalResult:
 
 def _check_form(form: WrittenForm, check: Check) -> LocalResult:
     """A finding that does not count is closed, as only a proof excludes the others."""
+    if (
+        form.compact_slice
+        and (proof := check(normalize_slice(form.compact_slice))).verdict == "proven"
+    ):
+        return proof
     slice_ = normalize_slice(form.slice)
     while (result := check(slice_)).findings and form.kinds:
         if findings := tuple(each for each in result.findings if each.key.kind in form.kinds):

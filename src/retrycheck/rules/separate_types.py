@@ -45,7 +45,11 @@ class _Access(NamedTuple):
 def separate_type_keys(slice_: Slice) -> Slice:
     if sum(bool(each.input.identity_scope) for each in (slice_.operation, *slice_.peers)) < 2:
         return slice_
-    (operation, *peers), names = _separate_operations(slice_.operation, *slice_.peers)
+    # In this order, the slices of all handlers of one operation share an entry of the memo.
+    members = sorted((slice_.operation, *slice_.peers), key=lambda each: each.name)
+    converted, names = _separate_operations(*members)
+    operations = {each.name: each for each in converted}
+    operation, *peers = (operations[each.name] for each in (slice_.operation, *slice_.peers))
     tables = {
         name: replace(table, key=(*table.key, _TYPE_PART)) if name in names else table
         for name, table in slice_.tables.items()

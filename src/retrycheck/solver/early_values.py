@@ -8,6 +8,7 @@ from retrycheck.lints.losses.unset_columns import UnsetColumn
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import Write
 from retrycheck.model.targets import get_qualified_target
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.semantics.bounds.input_lists import InputList
 from retrycheck.semantics.properties.early_inputs import (
     find_order_condition,
@@ -31,6 +32,8 @@ from retrycheck.symbolic.values import NULL
 
 # The other input is produced first, so it has the lower values in a `sequence`.
 _OTHER, _OWN = 0, 1
+# The comparisons with all peers share one slice, and so the memos of its analyses.
+_get_serial_slice = memoize_by_identity(4)(create_serial_slice)
 
 
 def describe_unset_column(slice_: Slice, name: str, candidates: list[UnsetColumn]) -> str | None:
@@ -54,7 +57,7 @@ class _BothOrders:
         self._slice = slice_
         self._other = other
         inputs = InputList((other.name, slice_.operation.name), (0, message_index))
-        self._runs = runs = SerialRuns(create_serial_slice(slice_), inputs)
+        self._runs = runs = SerialRuns(_get_serial_slice(slice_), inputs)
         self._terms = runs.terms
         self._early, self._follower = runs.add_run([_OWN, _OTHER])
         self._leader, self._late = runs.add_run([_OTHER, _OWN])

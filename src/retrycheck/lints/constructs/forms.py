@@ -15,13 +15,15 @@ class WrittenForm(NamedTuple):
     """`reason_template` has `{}` for the text of a violation. Only the findings of `kinds` count.
 
     Without `kinds`, `slice` must pass every check that the slice of a model must. With `is_serial`,
-    only the comparisons of its serial runs count.
+    only the comparisons of its serial runs count. `compact_slice` has the same executions with
+    fewer steps, so its proof counts, but its reasons and edits name other step indexes.
     """
 
     slice: Slice
     reason_template: str
     kinds: tuple[str, ...] = ()
     is_serial: bool = False
+    compact_slice: Slice | None = None
 
 
 def replace_steps(operation: Operation, steps: Iterable[Step]) -> Operation:

@@ -8,8 +8,10 @@ from retrycheck.analysis.continuations import find_continuations
 from retrycheck.analysis.data_flows import get_data_flow
 from retrycheck.analysis.footprints import compute_footprint
 from retrycheck.analysis.selectors import Selector, find_selector
-from retrycheck.lints.constructs.forms import WrittenForm
+from retrycheck.lints.constructs.forms import WrittenForm, replace_steps
 from retrycheck.model.declarations import Message, Operation
+from retrycheck.model.rewriting import map_blocks
+from retrycheck.model.steps import Let, Step
 from retrycheck.model.type_channels import (
     get_message_type,
     list_message_types,
@@ -34,6 +36,8 @@ _PROPERTIES = (
     "result_replay",
     "invariants",
 )
+# Each handler has a placeholder for every step of the others. With more handlers, those dominate.
+_MAX_UNCOMPACTED_COUNT = 8
 
 
 def iter_typed_forms(slice_: Slice, consumed_facts: Sequence[Fact]) -> Iterator[WrittenForm]:
@@ -73,6 +77,11 @@ def iter_typed_forms(slice_: Slice, consumed_facts: Sequence[Fact]) -> Iterator[
         for each in handlers[name]
     }
     source = replace(slice_, topics=slice_.topics | split_topics(topics), callees=callees)
+    is_large = any(len(group) > _MAX_UNCOMPACTED_COUNT for group in handlers.values())
+    compact = {
+        each.name: replace_steps(each, _merge_placeholders(each.steps))
+        for each in (members if is_large else ())
+    }
     for handler in handlers[goal.operation]:
         if key := narrow_key(goal.key, handler.input):
             joined = tuple(sorted(each.name for name in goal.joined for each in handlers[name]))
@@ -80,7 +89,22 @@ def iter_typed_forms(slice_: Slice, consumed_facts: Sequence[Fact]) -> Iterator[
             form = _build_slice(replace(source, goal=own_goal, operation=handler), members)
             subject = get_message_type(handler)
             prefix = f"With an input of the type `{subject}`" if subject else "With several types"
-            yield WrittenForm(form, prefix + ", this may happen: {}.", is_serial=is_serial)
+            written = WrittenForm(form, prefix + ", this may happen: {}.", is_serial=is_serial)
+            if compact:
+                peers = tuple(compact[peer.name] for peer in form.peers)
+                form = replace(form, operation=compact[handler.name], peers=peers)
+                written = written._replace(compact_slice=form)
+            yield written
+
+
+def _merge_placeholders(steps: tuple[Step, ...]) -> tuple[Step, ...]:
+    """Keep only the first of adjacent empty `let` steps, so that no block becomes empty."""
+    is_empty = [isinstance(step, Let) and not step.bindings for step in steps]
+    return tuple(
+        map_blocks(step, _merge_placeholders)
+        for index, step in enumerate(steps)
+        if not (index and is_empty[index - 1] and is_empty[index])
+    )
 
 
 @memoize_by_identity(256)

@@ -42,6 +42,7 @@ def map_unset_columns(slice_: Slice) -> dict[str, list[UnsetColumn]]:
         (other, write)
         for other in (slice_.operation, *slice_.peers)
         if other.name not in slice_.continuations
+        if not tables.isdisjoint(compute_footprint(other).written_tables)
         for write in list_overtaken_writes(slice_, other)
         if write.table in tables and not isinstance(write, Delete)
     ]

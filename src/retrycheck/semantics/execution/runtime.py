@@ -13,6 +13,7 @@ from retrycheck.model.facts import resolve_delivery, resolve_fact
 from retrycheck.model.plain_forms import is_durable
 from retrycheck.model.type_channels import remove_type_suffixes
 from retrycheck.schema.facts import FactPath, FactValue, KeyFields
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.traces import ScenarioInput, Semantics
 from retrycheck.schema.values import Value
 from retrycheck.semantics.execution.values import convert_sample
@@ -78,6 +79,7 @@ class InputRuntime(Value, frozen=True):
     waits_after_failure: bool
 
 
+@memoize_by_identity(16)
 def resolve_facts(slice_: Slice, semantics: Semantics) -> dict[str, OperationRuntime]:
     """Return the effective facts of the checked operation and its peers, by qualified name."""
     facts = {fact.path: fact.value for fact in slice_.facts}

@@ -62,6 +62,7 @@ from retrycheck.model.steps import (
     iter_steps,
     map_steps,
 )
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.traces import Semantics
 from retrycheck.semantics.bounds.cell_plans import CellPlanner
 from retrycheck.semantics.bounds.cell_runs import Cell
@@ -92,7 +93,9 @@ class AwaitedTable(NamedTuple):
 def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTable]:
     """Return the tables through which an input of `other` can make one of the operation early."""
     operation = slice_.operation
-    if not _can_overtake(slice_, other):
+    own_tables = compute_footprint(operation).accessed_tables
+    is_related = not own_tables.isdisjoint(compute_footprint(other).written_tables)
+    if not (is_related and _can_overtake(slice_, other)):
         return {}
     planner = CellPlanner(slice_)
     own, uses = planner.uses[operation.name], planner.uses[other.name]
@@ -189,19 +192,23 @@ def list_overtaken_writes(slice_: Slice, other: Operation) -> list[Write]:
 
 def _collect_unseen_updates(slice_: Slice, other: Operation) -> set[int]:
     """Return the operation's updates of columns that neither `other` nor any peer names."""
-    names = set[str]()
-    for operation in (other, *slice_.peers):
-        steps = list(iter_steps(operation.steps))
-        expressions = [expression for step in steps for expression in get_expressions(step)]
-        expressions += [operation.poll.where] if operation.poll and operation.poll.where else []
-        for node in iter_nodes(expressions):
-            if isinstance(node, RowColumn) or (isinstance(node, InputField) and operation.poll):
-                names.add(node.name)
-            elif isinstance(node, BindingMember):
-                names.add(node.member)
-        names.update(column for step in steps if operation is other for column in get_updates(step))
+    names = {column for step in iter_steps(other.steps) for column in get_updates(step)}
+    names.update(*map(_collect_read_names, (other, *slice_.peers)))
     updates = (step for step in iter_steps(slice_.operation.steps) if isinstance(step, Update))
     return {step.index for step in updates if names.isdisjoint(step.assignments)}
+
+
+@memoize_by_identity(256)
+def _collect_read_names(operation: Operation) -> set[str]:
+    names = set[str]()
+    expressions = [each for step in iter_steps(operation.steps) for each in get_expressions(step)]
+    expressions += [operation.poll.where] if operation.poll and operation.poll.where else []
+    for node in iter_nodes(expressions):
+        if isinstance(node, RowColumn) or (isinstance(node, InputField) and operation.poll):
+            names.add(node.name)
+        elif isinstance(node, BindingMember):
+            names.add(node.member)
+    return names
 
 
 def convert_sending_pollers(slice_: Slice) -> Slice | None:
