@@ -48,7 +48,6 @@ SIGKILL: the kernel kills it when the server's end closes, also while it is paus
 
 ## What remains
 
-- A run that waits for a planner is not ended at its deadline; it is when it gets one.
 - `check` cannot interrupt native code, nor the loading of its model, nor anything when the Python API runs in a thread.
 - A resident process uses 60 s of CPU on a stalled step before the command repeats the check itself, whatever the deadline.
 - The comparison of serial runs after a rule's proof still has no stop event, so a worker ends it only by exiting. Two such checks on every worker still hold both short slots until their deadline.

@@ -8,3 +8,5 @@ The machine of the other measurements is shared, and cannot cut a node off. Neit
 2. Which process still grows after 30 minutes of uneven load with such faults?
 
 The smallest deployment that survives each fault has three store nodes, two servers and two machines of workers.
+
+The first run saturated the servers, so it could not tell a fault's cost from the backlog's. The second gives each fault a load of its own, and then runs the soak.

@@ -7,6 +7,7 @@ import os
 import pickle
 import signal
 import threading
+import time
 from collections.abc import Callable, Generator, Iterator, Sequence
 from multiprocessing.connection import Connection, Pipe, wait
 from queue import SimpleQueue
@@ -23,6 +24,7 @@ _MAX_FILLING_COUNT = 16
 # The first indexes of so many chunks fit into the smallest buffer of a pipe.
 _MAX_CHUNK_COUNT = 1024
 _INDEX_BYTES = 4
+_WATCH_INTERVAL_SECONDS = 1.0
 
 _is_forking_enabled = True
 
@@ -43,8 +45,8 @@ def map_in_forks(
 ) -> Iterator[bytes]:
     """Yield `function(index)` for each index below `count`, in order.
 
-    `function` must be pure and take no lock. If a process cannot be started, is killed or raises
-    an exception, this process computes the results that are missing.
+    `function` must be pure and take no lock. If a process cannot be started, is killed, is paused
+    or raises an exception, this process computes the results that are missing.
     """
     with contextlib.closing(poll_forks(function, count, None, core_count)) as results:
         for index, result in enumerate(results):
@@ -74,6 +76,7 @@ def poll_forks(
     parent_pid, pids = os.getpid(), list[int]()
     pending = set[Connection]()
     results: dict[int, bytes] = {}
+    wait_seconds = _WATCH_INTERVAL_SECONDS if timeout_seconds is None else timeout_seconds
     try:
         if process_count > 1 or must_fork:
             with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
@@ -82,8 +85,12 @@ def poll_forks(
                 for index in range(process_count):
                     pids.append(_start_process(function, queue, index, pending, runs_ahead))
         for index in range(count):
+            watch_time = time.monotonic()
             while index not in results and pending:
-                _receive_results(pending, results, timeout_seconds)
+                _receive_results(pending, results, wait_seconds)
+                if time.monotonic() - watch_time >= _WATCH_INTERVAL_SECONDS:
+                    watch_time = time.monotonic()
+                    _kill_paused_processes(pids)
                 if timeout_seconds is not None and index not in results:
                     yield None
             yield results.pop(index, b"")
@@ -123,6 +130,15 @@ def iter_memo_filling(
             for memo, entries in zip(group, pickle.loads(content) if content else (), strict=False):
                 memo.update(entries)
             yield
+
+
+def _kill_paused_processes(pids: Sequence[int]) -> None:
+    import psutil  # A command that forks nothing starts without it.
+
+    for pid in pids:
+        with contextlib.suppress(psutil.Error):
+            if (process := psutil.Process(pid)).status() == psutil.STATUS_STOPPED:
+                process.kill()
 
 
 def _limit_by_memory(process_count: int) -> int:

@@ -190,6 +190,17 @@ ModelLoader.load = load_slowly
     wait_until(lambda: not is_running(planner))
 
 
+def test_run_does_not_wait_for_a_planner_without_end(sqlite_deployment):
+    prelude = """
+from retrycheck.service.planner import pool, slots
+pool._MIN_WAIT_TIMEOUT_SECONDS, slots.Slot.can_start_call = 1, lambda *_: False
+"""
+    _, client, _ = start_service(sqlite_deployment, prelude)
+    run_id = client.submit_run(create_unique_files(), deadline_seconds=0.1).id
+    wait_until(lambda: client.get_status(run_id).has_ended)
+    assert get_causes(client.wait_for_report(run_id)) == ["deadline"] * 2
+
+
 def compare_with_itself(client, run_id, notice):
     members = {"base": run_id, "notices": [notice]}
     return wait_for_comparison(client._transport, run_id, members, lambda _: None)

@@ -50,6 +50,17 @@ def test_other_processes_take_the_indexes_behind_a_slow_one():
     assert slow_pid not in pids
 
 
+@pytest.mark.parametrize("timeout_seconds", [None, 0.01])
+def test_results_of_a_paused_process_are_left_to_the_caller(timeout_seconds):
+    def pause_once(index):
+        if index == 1:
+            os.kill(os.getpid(), signal.SIGSTOP)
+        return format_index(index)
+
+    results = poll_forks(pause_once, 4, timeout_seconds, 2)
+    assert [result for result in results if result is not None] == [b"0", b"", b"2", b"3"]
+
+
 def test_processes_run_ahead_of_a_caller_that_reads_nothing():
     finished = mmap.mmap(-1, 20)
 

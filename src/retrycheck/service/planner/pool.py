@@ -27,6 +27,8 @@ from retrycheck.service.tasks import TaskSet
 _WIDE_RUNS_PER_PLANNER = 2
 # Beyond this size, forks for the lints of an edit cost more time and memory than they save.
 _MAX_FORKED_BYTES = 2 * 2**30
+# A run that has waited this long and is past its deadline no longer needs a shared planner.
+_MIN_WAIT_TIMEOUT_SECONDS = 120.0
 _POLL_SECONDS = 0.05
 _LOGGER = logging.getLogger(__name__)
 
@@ -129,9 +131,17 @@ class PlannerPool:
 
     async def _wait_for_assignment(self, call: PlannerCall) -> Assignment | None:
         """Return `None` if the call should start a planner of its own."""
-        future: asyncio.Future[Assignment | None] = asyncio.get_running_loop().create_future()
+        loop = asyncio.get_running_loop()
+        future: asyncio.Future[Assignment | None] = loop.create_future()
         self._waiters[future] = call
         self._assign_planners()
+
+        def end_wait() -> None:
+            if not future.done():
+                future.set_result(None)
+
+        timeout_seconds = max(call.end_time - time.monotonic(), _MIN_WAIT_TIMEOUT_SECONDS)
+        timer = loop.call_later(timeout_seconds, end_wait)
         try:
             return await future
         except asyncio.CancelledError:
@@ -139,6 +149,7 @@ class PlannerPool:
                 assignment.close()
             raise
         finally:
+            timer.cancel()
             self._waiters.pop(future, None)
 
     def _assign_planners(self) -> None:
