@@ -49,7 +49,7 @@ SIGKILL: the kernel kills it when the server's end closes, also while it is paus
 ## What remains
 
 - `check` cannot interrupt native code, nor the loading of its model, nor anything when the Python API runs in a thread.
-- A resident process uses 60 s of CPU on a stalled step before the command repeats the check itself, whatever the deadline.
+- A resident process uses 60 s of CPU on a stalled step before the command takes over. That time counts toward the deadline, and past it the command does not repeat the step.
 - The comparison of serial runs after a rule's proof still has no stop event, so a worker ends it only by exiting. Two such checks on every worker still hold both short slots until their deadline.
 - The baselines of `checker/findings.py` and `checker/slice_variants.py` have no limit of their own.
 

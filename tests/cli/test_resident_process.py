@@ -15,6 +15,7 @@ from retrycheck.cli.destinations import FORMATS
 from tests.support.blocked_models import EDITS, create_blocked_document
 from tests.support.cluster import COMMAND, is_running, kill_process_tree, wait_until
 from tests.support.models import REPOSITORY_ROOT
+from tests.support.nodes import get_causes
 
 PADDING = "# padding\n" * 110_000
 
@@ -127,6 +128,32 @@ def test_interrupted_command_ends_the_process_and_its_workers(workspace):
         command.send_signal(signal.SIGTERM)
         command.communicate()
     wait_until(lambda: not any(map(is_running, (process, *workers))))
+
+
+def test_command_does_not_repeat_a_step_that_stalled_the_process_past_the_deadline(workspace):
+    log_path = workspace.directory / "stalls"
+    (workspace.directory / "sitecustomize.py").write_text(f"""
+from retrycheck.local import resident, runs
+from retrycheck.planner.planner import Planner
+
+resident._STALL_SECONDS, runs._LARGE_STALL_SECONDS = 3, 2
+iter_planning_steps = Planner.iter_planning_steps
+
+def iter_stalling_steps(self, model, options):
+    if "looping" in model.services:
+        print("stall", file=open({str(log_path)!r}, "a"), flush=True)
+        while True:
+            sum(range(100_000))
+    return iter_planning_steps(self, model, options)
+
+Planner.iter_planning_steps = iter_stalling_steps
+""")
+    workspace.environment["PYTHONPATH"] = str(workspace.directory)
+    start_resident_process(workspace)
+    workspace.write_model("model", lambda services: services.update(looping={"operations": {}}))
+    (code, output, _), _ = workspace.run_check("model", "--deadline=1", "--format=json")
+    assert (code, set(get_causes(output))) == (3, {"deadline"})
+    assert log_path.read_text() == "stall\n"
 
 
 def test_idle_process_ends(workspace):

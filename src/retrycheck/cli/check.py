@@ -6,6 +6,7 @@ The checker is imported only if no resident process has the model.
 import argparse
 import contextlib
 import functools
+import time
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
@@ -147,8 +148,10 @@ class _Checker:
                 load_models(source.root, [source.files], directory)
 
     def write_report(self, sources: list[ModelSource], base_json: bytes | None = None) -> ExitCode:
+        start_time = time.monotonic()
         if output := self._send_request(sources, base_json, self._writer.describe_output()):
             return self._writer.write_output(*output)
+        spent_seconds = time.monotonic() - start_time
 
         from retrycheck.local import runs
         from retrycheck.schema.options import RunOptions
@@ -156,7 +159,7 @@ class _Checker:
         arguments, keep_memos = self._arguments, functools.partial(setattr, self, "memos")
         with _convert_errors(), open_progress_line() as draw_progress:
             settings = runs.ExecutionSettings(
-                arguments.jobs, arguments.deadline, draw_progress, keep_memos
+                arguments.jobs, arguments.deadline, draw_progress, keep_memos, spent_seconds
             )
             options = RunOptions(**get_option_members(arguments))
             report_json, *others = runs.check_models(sources, options, settings)

@@ -53,13 +53,15 @@ class Memos(NamedTuple):
 class ExecutionSettings:
     """`job_count` defaults to the number of cores. The models share `deadline_seconds`.
 
-    `keep_memos` is called after a run, unless its reports came from the cache.
+    `keep_memos` is called after a run, unless its reports came from the cache. A resident process
+    that gave no answer has used `spent_seconds` of the deadline.
     """
 
     job_count: int | None = None
     deadline_seconds: float | None = None
     report_progress: Callable[[RunProgress], None] | None = None
     keep_memos: Callable[[Memos], None] = lambda _: None
+    spent_seconds: float = 0.0
 
 
 def check_models(
@@ -69,7 +71,7 @@ def check_models(
 
     Raises `InvalidModelError` for a model, and `OSError` or `StoreError` if the cache is unusable.
     """
-    start_time = time.monotonic()
+    start_time = time.monotonic() - settings.spent_seconds
     try:
         return _check_with_cache(sources, options, settings, start_time)
     except StoreError:
@@ -107,9 +109,15 @@ def _check_with_cache(
             # This moves all objects to the oldest generation, which saves 0.3 s of traversing them.
             gc.freeze()
             gc.unfreeze()
-    runs = _run_models(pipeline, models, options, cache_directory, settings, start_time)
-    control = RunControl(settings.deadline_seconds, start_time)
     stall_seconds = _LARGE_STALL_SECONDS if should_cache(files[0]) else _SMALL_STALL_SECONDS
+
+    def render_overrun_reports() -> list[bytes]:
+        unknown = describe_overrun(RunControl(settings.deadline_seconds, start_time))
+        return [render_unplanned_report(model, options, unknown).join_chunks() for model in models]
+
+    if settings.spent_seconds > max(settings.deadline_seconds or math.inf, stall_seconds):
+        return render_overrun_reports()
+    runs = _run_models(pipeline, models, options, cache_directory, settings, start_time)
 
     def get_stall_limit() -> float:
         is_overdue = time.monotonic() - start_time > (settings.deadline_seconds or math.inf)
@@ -118,8 +126,7 @@ def _check_with_cache(
     try:
         reports, is_settled = run_until_signal(runs, get_stall_limit)
     except StallInterrupt:
-        unknown = describe_overrun(control)
-        return [render_unplanned_report(model, options, unknown).join_chunks() for model in models]
+        return render_overrun_reports()
     except LookupError:
         # The snapshot names a premise or a check that the results no longer lead to.
         if snapshot_path is not None:
