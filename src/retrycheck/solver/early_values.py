@@ -32,8 +32,12 @@ from retrycheck.symbolic.values import NULL
 
 # The other input is produced first, so it has the lower values in a `sequence`.
 _OTHER, _OWN = 0, 1
-# The comparisons with all peers share one slice, and so the memos of its analyses.
-_get_serial_slice = memoize_by_identity(4)(create_serial_slice)
+
+
+@memoize_by_identity(4)
+def _get_serial_slice(slice_: Slice) -> Slice:
+    """The comparisons with all peers share one slice, and so the memos of its analyses."""
+    return create_serial_slice(slice_)
 
 
 def describe_unset_column(slice_: Slice, name: str, candidates: list[UnsetColumn]) -> str | None:
