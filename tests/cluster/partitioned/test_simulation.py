@@ -80,6 +80,24 @@ def test_partitions_move_to_the_workers_that_have_the_memory(seed):
     assert simulation.statistics["memory failure"] > 0
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_search_releases_recalled_workers_that_it_needs_and_awaits_their_return(seed):
+    simulation = Simulation(
+        seed, LARGE_GRID, [SMALL_MEMORY_BYTES] * 8, has_faults=False, memory_timeout_seconds=60
+    )
+    coordinator = simulation.server.coordinator
+    simulation.run_until(lambda: simulation.stored_checkpoint.state_count > 1000)
+    simulation._grant_probability, members = 0.0, coordinator.membership.members
+    for worker_id in list(members)[1:]:
+        coordinator.recall_worker(worker_id, simulation.now)
+    end_time = simulation.now + 2 * simulation.settings.memory_timeout_seconds
+    simulation.run_until(lambda: simulation.now > end_time)
+    assert (len(members), simulation.records) == (1, None)
+
+    simulation._grant_probability = 1.0
+    verify_records(LARGE_GRID, simulation.run())
+
+
 def test_an_exhausted_cluster_names_its_memory():
     simulation = Simulation(0, LARGE_GRID, [SMALL_MEMORY_BYTES] * 2, has_faults=False)
 

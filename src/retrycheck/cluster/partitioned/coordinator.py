@@ -106,6 +106,8 @@ class Coordinator:
         self._loss_time = self._previous_loss_time = -math.inf
         self._error_count = 0
         self._has_standby_workers = self._has_skew = False
+        # Once it has released a recalled worker, it waits for memory without a timeout.
+        self._has_yielded_workers = False
         self._timeout_factor = 1
         self._ledger = Ledger(checkpoint)
         # The last verified cut, or `None` if all partitions must go back to their saved logs.
@@ -290,6 +292,7 @@ class Coordinator:
         plan = planning.plan_epoch(request, settings)
         has_all_workers = len(workers) >= self._port.get_worker_limit()
         is_overdue = wait_seconds >= settings.memory_timeout_seconds
+        is_overdue &= not self._has_yielded_workers
         # A new start on the same workers would soon exhaust their memory again.
         needs_memory = plan is None or (plan.is_new_start and self._exhausted_capacity > 0)
         is_waiting = not (has_all_workers or is_overdue)
@@ -297,10 +300,16 @@ class Coordinator:
         if needs_memory and not self.membership.needs_failed_disks and "disk" in causes:
             self.membership.needs_failed_disks = True
             self._begin_epoch("its states need the memory of workers whose disks have failed")
+        elif needs_memory and (recalled_ids := self.membership.list_recalled_ids()):
+            # No other worker can take their partitions, which stay on their disks meanwhile.
+            for worker_id in recalled_ids:
+                self._release_worker(worker_id)
         elif needs_memory and not is_waiting and self._port.raise_worker_limit():
             self._has_standby_workers = True
             self._begin_epoch("its states need the memory of standby workers")
-        elif needs_memory and is_waiting and self._has_standby_workers:
+        elif (
+            needs_memory and is_waiting and (self._has_standby_workers or self._has_yielded_workers)
+        ):
             return
         elif plan is not None:
             self._run_plan(plan)
@@ -460,10 +469,7 @@ class Coordinator:
 
     def _release_recalled_workers(self) -> None:
         """Release those that neither search nor may hold the only copy of a partition."""
-        recalled_ids = [
-            key for key, member in self.membership.members.items() if member.is_recalled
-        ]
-        running = self._running
+        recalled_ids, running = self.membership.list_recalled_ids(), self._running
         for worker_id in recalled_ids:
             if running is not None:
                 is_needed = not running.can_release(worker_id)
@@ -471,8 +477,12 @@ class Coordinator:
                 has_successor = len(recalled_ids) < len(self.membership.members)
                 is_needed = has_successor and any(self._ledger.list_heads())
             if not is_needed:
-                self._port.release_worker(worker_id)
-                self._round.forget_worker(self.membership.members.pop(worker_id).info)
+                self._release_worker(worker_id)
+
+    def _release_worker(self, worker_id: str) -> None:
+        self._has_yielded_workers = True
+        self._port.release_worker(worker_id)
+        self._round.forget_worker(self.membership.members.pop(worker_id).info)
 
     def _handle_running_report(
         self, running: RunningEpoch, worker_id: str, body: messages.ReportBody

@@ -75,6 +75,9 @@ class Membership:
             if member.suspension_end <= now:
                 member.suspension_cause = None
 
+    def list_recalled_ids(self) -> list[str]:
+        return [key for key, member in self.members.items() if member.is_recalled]
+
     def has_recalled_worker(self, workers: Iterable[WorkerInfo]) -> bool:
         return any(self.members[worker.worker_id].is_recalled for worker in workers)
 
