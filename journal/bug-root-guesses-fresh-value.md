@@ -14,5 +14,8 @@
 | A set of unexposed values in the state, for each input | Rejected: the exposure by one attempt would clear the value of a concurrent one |
 | Test the attempt's register at the effect | **Chosen.** It adds no member to the state |
 
-- **Left.** A call with `retry` is not tested, since its second sending follows the exposure. A root can still precede the count of such a call.
+- **Repeated calls.** A call with `retry` was not tested at first, since its second sending can follow the exposure, and neither was a repeat in `on_timeout`.
+  Testing only the first sending would not do: it can be lost. At a `by_key` external without `retention`, a call that is no replay shows that each earlier one was lost.
+  So the test now applies to all of them, and exempts a replay.
+- **Left.** After a lost call of any other target, a root can name the value.
 - **Test.** `tests/intent/flows/regressions/unexposed_identifier_*`.

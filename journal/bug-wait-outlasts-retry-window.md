@@ -9,4 +9,4 @@ which the provider keeps for 24 hours. With `retry_window: 1h`, both `idempotenc
 option. That would stop a published model from loading after an upgrade, and the longer window gives the counterexample.
 
 **Tests.** `workflow_wait_outlasts_window_bug` and `workflow_wait_within_retention_fix` in `tests/constructs/cases`, whose
-labels are model-labelled. A `wait` without a `timeout` still trusts the window.
+labels are model-labelled. A `wait` without a `timeout` has [its own entry](bug-untimed-wait-keeps-window.md).

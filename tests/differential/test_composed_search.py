@@ -124,6 +124,8 @@ def test_kernel_agrees_with_the_interpreter(seeds, monkeypatch):
     "name",
     [
         "resumed_callee_fix",
+        "resumed_twice_fix",
+        "unexposed_identifier_repeated_call_fix",
         "poller_before_deadline_fix",
         "equal_results_fix",
         "redelivered_record_fix",

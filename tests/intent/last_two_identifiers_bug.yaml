@@ -1,5 +1,5 @@
 # A row remembers its last two transfers, so three roots and one redelivery credit twice.
-# expect transfer/invariants: not_proven
+# expect transfer/invariants: disproven
 topics:
   debited: {fields: {transfer_id: string, target: string}, identity: transfer_id}
 flows:

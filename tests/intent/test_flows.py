@@ -186,6 +186,24 @@ def test_counterexample_has_one_name_for_a_value_and_no_value_that_was_not_writt
     assert "fresh#2" not in text and "null" not in text
 
 
-@pytest.mark.xfail(strict=True, reason="Three roots are searched only without a fault.")
-def test_fault_that_needs_three_roots_and_a_redelivery_is_not_proven():
-    assert list_mismatches(DIRECTORY.with_name("last_two_identifiers_bug.yaml")) == []
+@pytest.mark.parametrize("bounds", [{}, {"inputs": 3}])
+def test_fault_that_needs_three_roots_and_a_redelivery_is_disproven(bounds):
+    path = DIRECTORY.with_name("last_two_identifiers_bug.yaml")
+    assert list_mismatches(path, bounds=bounds) == []
+
+
+def decide_within_low_limits(monkeypatch, bounds):
+    monkeypatch.setattr(layers, "_OPTIONAL_LIMITS", SearchLimits(state_count=3, ends_search=True))
+    loaded = load_path(DIRECTORY.with_name("last_two_identifiers_bug.yaml"))
+    return run_model(loaded, select=("transfer/*",), bounds=bounds).obligations[0]
+
+
+def test_early_end_with_a_third_root_is_no_proof(monkeypatch):
+    obligation = decide_within_low_limits(monkeypatch, {})
+    assert obligation.cause == "limit" and "`bounds: {inputs: 2}`" in obligation.reason
+
+
+def test_proof_within_declared_bounds_lists_the_early_end(monkeypatch):
+    obligation = decide_within_low_limits(monkeypatch, {"inputs": 2})
+    assert obligation.verdict == "proven"
+    assert "unsearched-roots" in {assumption.code for assumption in obligation.assumptions}

@@ -121,4 +121,4 @@ def test_mutant_has_the_violations_of_the_exact_search(seed):
     actual = search_first_list(document, Reduction)
     assert (actual.find_violation() is None) == (expected.find_violation() is None)
     if expected.find_violation() is None:
-        assert actual.collect_reached_steps() >= expected.collect_reached_steps()
+        assert actual.collect_reached_steps() == expected.collect_reached_steps()

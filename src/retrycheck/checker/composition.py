@@ -5,7 +5,6 @@ they can only prove. After a violation the next search decides, and the last is 
 its first violation, unless `accept` covers that kind.
 """
 
-from collections.abc import Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -17,9 +16,10 @@ from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.distant_thresholds import check_distant_thresholds
 from retrycheck.checker.findings import FindingBuilder
 from retrycheck.checker.flow_assumptions import check_flow_assumptions
+from retrycheck.checker.further_lists import restrict_proof, search_further_lists
 from retrycheck.checker.layers import COMPOSED_LIMITS, LayeredSearch, UnsupportedFeaturesError
 from retrycheck.checker.missing_facts import MissingFactFinder
-from retrycheck.checker.needed_lists import LowBoundsError, find_needed_lists
+from retrycheck.checker.needed_lists import LowBoundsError, NeededLists, find_needed_lists
 from retrycheck.checker.shared_results import cover_shared_results
 from retrycheck.checker.verdicts import add_findings, create_proof, describe_early_end
 from retrycheck.model.expressions import Binary, Constant, RowColumn
@@ -37,7 +37,6 @@ from retrycheck.slices.root_lists import replace_root_lists
 from retrycheck.slices.searches import WORK_LIMIT, SearchResult, join_results
 from retrycheck.slices.slices import (
     UNDONE_COUNTER,
-    RootList,
     Slice,
     edit_composition,
     has_final_state,
@@ -103,30 +102,21 @@ def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     may = search.run_search(_remove_table_invariants(slice_), "may")
     if not is_exhaustive(may):
         return _describe_violation(slice_, may, search)
-    result, optional_lists = _prove_composition(slice_, may, search)
+    result, needed = _prove_composition(slice_, may, search)
     if result.verdict != "proven" and result.cause != "low_bounds":
         return result
-    lists = (*optional_lists, *slice_.composition.further_root_lists)
-    result = _find_further_violation(slice_, lists, search) or result
+    lists = (*needed.optional, *slice_.composition.further_root_lists)
+    further = search_further_lists(_remove_table_invariants(slice_), lists, search)
+    if further.violation is not None:
+        violated_lists, may, trial = further.violation
+        return _describe_violation(replace_root_lists(slice_, violated_lists), may, trial)
     if result.verdict != "proven":
         return result
-    lists = (*slice_.composition.root_lists, *slice_.composition.further_root_lists)
-    return check_distant_thresholds(_remove_table_invariants(slice_), lists, search) or result
-
-
-def _find_further_violation(
-    slice_: Slice, root_lists: Sequence[RootList], search: LayeredSearch
-) -> LocalResult | None:
-    """Search `root_lists` within low limits, first without their faults."""
-    without_faults = dict.fromkeys(replace(item, fault_limit=0) for item in root_lists)
-    with_faults = (item for item in root_lists if item.fault_limit)
-    for lists in (without_faults, with_faults):
-        if ordered := sorted(lists, key=lambda item: item.message_indexes[-1]):
-            longer, trial = replace_root_lists(slice_, ordered), search.create_trial_search()
-            may = trial.run_search(_remove_table_invariants(longer), "may")
-            if may.find_violation() is not None:
-                return _describe_violation(longer, may, trial)
-    return None
+    lists = (*slice_.composition.root_lists, *needed.required)
+    distant = check_distant_thresholds(_remove_table_invariants(slice_), lists, search)
+    if isinstance(distant, LocalResult):
+        return distant
+    return restrict_proof(slice_, result, further.join_result(distant))
 
 
 def _describe_violation(slice_: Slice, may: SearchResult, search: LayeredSearch) -> LocalResult:
@@ -224,29 +214,31 @@ def _explain_expiry(finding: Finding) -> Finding:
 
 def _prove_composition(
     slice_: Slice, may: SearchResult, search: LayeredSearch
-) -> tuple[LocalResult, tuple[RootList, ...]]:
-    """Return the result, and the lists in which a further violation counts."""
+) -> tuple[LocalResult, NeededLists]:
     widest, may, obstacle = _reach_all_steps(_remove_table_invariants(slice_), may, search)
     if obstacle := obstacle or check_flow_assumptions(widest, search):
-        return obstacle, ()
+        return obstacle, NeededLists()
     try:
         needed = find_needed_lists(widest, may, search)
     except LowBoundsError as error:
-        return create_unknown("low_bounds", str(error)), ()
+        return create_unknown("low_bounds", str(error)), NeededLists()
     assert widest.composition is not None
     if needed.required:
-        longer = search.run_search(replace_root_lists(widest, needed.required), "may")
+        required = replace_root_lists(
+            edit_composition(widest, reports_marks=False), needed.required
+        )
+        longer = search.run_search(required, "may")
         if not is_exhaustive(longer):
             slice_ = edit_composition(slice_, has_later_rows=widest.composition.has_later_rows)
             return _describe_violation(
                 replace_root_lists(slice_, needed.required), longer, search
-            ), ()
+            ), NeededLists()
         may = join_results((may, longer))
     if obstacle := check_counted_amounts(widest, search):
-        return obstacle, needed.optional
+        return obstacle, needed
     covered = replace_root_lists(widest, (*widest.composition.root_lists, *needed.required))
     check = partial(_check_shared_results, search=search)
-    return cover_shared_results(covered, _create_proof(widest, may), check), needed.optional
+    return cover_shared_results(covered, _create_proof(widest, may), check), needed
 
 
 def _reach_all_steps(
@@ -265,7 +257,11 @@ def _reach_all_steps(
         later_may := search.run_search(later, "may")
     ):
         return later, later_may, find_proof_obstacle(later, later_may)
-    if lists := slice_.composition.further_root_lists:
+    known = {item.operations for item in slice_.composition.root_lists}
+    unknown = (
+        item for item in slice_.composition.further_root_lists if item.operations not in known
+    )
+    if lists := tuple(replace(item, fault_limit=0) for item in unknown):
         trial = search.create_trial_search()
         if is_exhaustive(further := trial.run_search(replace_root_lists(slice_, lists), "may")):
             longer = replace_root_lists(slice_, (*slice_.composition.root_lists, *lists))

@@ -87,4 +87,5 @@ def create_witness_slice(
         start_counts={n: add_counts(n, None, own) for n, own in composition.start_counts.items()},
         before={},
         admits_stuck_inputs=True,
+        reports_marks=False,
     )

@@ -31,7 +31,9 @@ def can_counter_grow(
         condition = Binary("or", is_unused, Binary("<=", excess, Constant(maximum)))
         counters = replace(slice_.tables[composition.table], invariant=(condition,), final_state=())
         variant = replace(
-            replace_root_lists(edit_composition(slice_, before={}), root_lists),
+            replace_root_lists(
+                edit_composition(slice_, before={}, reports_marks=False), root_lists
+            ),
             tables=slice_.tables | {composition.table: counters},
         )
         result = search.run_search(variant, "may")

@@ -23,7 +23,6 @@ from retrycheck.analysis.footprints import is_send
 from retrycheck.checker.count_witnesses import CountSite, create_witness_slice, iter_count_sites
 from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.layers import LayeredSearch
-from retrycheck.checker.limit_tests import collect_limit_tests
 from retrycheck.checker.unguarded_slices import disable_guards
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
@@ -34,15 +33,19 @@ from retrycheck.model.expressions import (
     iter_nodes,
     join_conditions,
 )
-from retrycheck.model.steps import iter_steps, map_iterations
+from retrycheck.model.steps import map_iterations
 from retrycheck.planner.intent.needed_bounds import MAX_RAISED_FAULT_BOUND, MAX_RAISED_INPUT_BOUND
 from retrycheck.semantics.properties.checks import list_operations
+from retrycheck.semantics.properties.limit_tests import collect_limit_tests
+from retrycheck.semantics.properties.needed_marks import (
+    Mark,
+    iter_needed_marks,
+    number_needed_marks,
+)
 from retrycheck.slices.root_lists import Sources, create_root_list, list_sources, replace_root_lists
-from retrycheck.slices.searches import REACH_KINDS, SearchResult, number_composed_marks
+from retrycheck.slices.searches import SearchResult
 from retrycheck.slices.slices import RootList, Slice
 
-# The search within low limits ends before it reaches a longer list.
-_MAX_OPTIONAL_ROOT_COUNT = 6
 # A witness has a case for each set of opposite counters, up to this many counters.
 _MAX_OPPOSITE_COUNT = 4
 
@@ -50,8 +53,8 @@ _MAX_OPPOSITE_COUNT = 4
 class NeededLists(NamedTuple):
     """A proof must cover `required`. A violation in `optional` counts too."""
 
-    required: tuple[RootList, ...]
-    optional: tuple[RootList, ...]
+    required: tuple[RootList, ...] = ()
+    optional: tuple[RootList, ...] = ()
 
 
 class _Condition(NamedTuple):
@@ -91,7 +94,7 @@ class _ListFinder:
         self._covered = {list_sources(item): item.fault_limit for item in lists}
         self._required, self._optional = dict[Sources, int](), dict[Sources, int]()
         self._large_candidates = set[tuple[Sources, ...]]()
-        self._marks = number_composed_marks(slice_)
+        self._marks = number_needed_marks(slice_)
         self._reached_marks = {sources: set[int]() for sources in self._covered}
         for record in may.records:
             sources = list_sources(lists[record.list_index])
@@ -132,7 +135,6 @@ class _ListFinder:
         optional = [
             (sources, fault_limit)
             for sources, fault_limit in self._optional.items()
-            if len(sources) <= _MAX_OPTIONAL_ROOT_COUNT
             if fault_limit > self._required.get(sources, -1)
         ]
         return NeededLists(required, _create_lists(optional))
@@ -141,7 +143,7 @@ class _ListFinder:
         """The mark of a step does not show that its count has a `when`, or fails an `assume`."""
         if not (site.counted.when or self._composition.assumed_invariant or is_final):
             if site.step_index is not None:
-                return self._list_marking_setups(site.operation, site.step_index)
+                return self._list_marking_setups(Mark(site.operation, site.step_index, "performed"))
             if site.operation not in self._slice.continuations:
                 return _select_smallest(s for s in self._covered if site.operation in sum(s, ()))
         witness = _create_minimum(site.witness, 1)
@@ -155,7 +157,7 @@ class _ListFinder:
             setups += map(list_sources, lists)
         if not setups and site.counted.when and site.step_index is not None:
             # Its `when` can describe a fault, which a correct design never counts.
-            return self._list_marking_setups(site.operation, site.step_index)
+            return self._list_marking_setups(Mark(site.operation, site.step_index, "performed"))
         if not (setups or is_final or site.counted.when):
             assumed = " that meets `assume.invariant`" * bool(self._composition.assumed_invariant)
             raise LowBoundsError(
@@ -164,19 +166,15 @@ class _ListFinder:
             )
         return _select_smallest(setups)
 
-    def _list_marking_setups(
-        self, operation: str, step_index: int, kind: str = "performed"
-    ) -> list[Sources]:
-        mark = self._marks[operation, step_index, kind]
-        return _select_smallest(s for s, marks in self._reached_marks.items() if mark in marks)
+    def _list_marking_setups(self, mark: Mark) -> list[Sources]:
+        number = self._marks[mark]
+        return _select_smallest(s for s, marks in self._reached_marks.items() if number in marks)
 
     def _iter_path_setups(self) -> Iterator[Sources]:
-        for name, operation in self._operations.items():
-            limit_tests = collect_limit_tests(self._slice, operation)
-            for step in iter_steps(operation.steps):
-                for kind in REACH_KINDS if is_send(step) or step.index in limit_tests else ():
-                    setups = self._list_marking_setups(name, step.index, kind)
-                    yield from (setup for setup in setups if len(setup) > 1)
+        limit_tests = {n: collect_limit_tests(self._slice, o) for n, o in self._operations.items()}
+        for mark, step in iter_needed_marks(self._slice):
+            if is_send(step) or step.index in limit_tests[mark.operation]:
+                yield from (setup for setup in self._list_marking_setups(mark) if len(setup) > 1)
 
     def _cover_condition(
         self, condition: _Condition, pairs: Sequence[tuple[CountSite, Sources]], is_final: bool

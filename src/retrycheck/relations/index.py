@@ -16,6 +16,7 @@ from retrycheck.model.linking.indexes import (
 from retrycheck.relations.collision_index import CollisionIndex, Comparison
 from retrycheck.relations.collisions import find_key_collisions, is_key_stored
 from retrycheck.relations.contributions import NO_CONTRIBUTIONS, Contributions, update_contributions
+from retrycheck.relations.overtaking import can_overtake_outbox
 from retrycheck.relations.profiles import ServiceProfile as ServiceProfile
 from retrycheck.relations.projections import Subject, find_projection_changes
 from retrycheck.relations.relations import Relations as Relations
@@ -78,6 +79,7 @@ class ModelIndex:
         self.sending_services, self.subscribing_services = parts.senders, parts.subscribers
         topics = set(list_replaced_keys(old.topics, model.topics))
         source_topics = topics | changed["outboxes"] | changed["subscribers"]
+        source_topics.update(channel.name for channel in changed["sends"] if channel.is_topic)
         source_topics.update(
             self._iter_reordered_topics(find_changed_facts(old.facts, model.facts))
         )
@@ -189,7 +191,7 @@ class ModelIndex:
         del self.collision_steps
 
     def _iter_reordered_topics(self, paths: Collection[FactPath]) -> Iterator[str]:
-        yield from (path[1] for path in paths if (path[0], path[2]) == ("topics", "publish_order"))
+        yield from (path[1] for path in paths if path[0] == "topics")
         outboxes = (path[1] for path in paths if path[0] == "outboxes")
         for service in set(map(get_service_name, outboxes)) & self.profiles.keys():
             yield from self.profiles[service].published_topics
@@ -232,10 +234,11 @@ class ModelIndex:
             named = [] if ("topics", topic, "publish_order") in facts else unordered[:1]
             outboxes = sorted([*named, *UNNAMED_OUTBOXES][:2])
         is_consumed = not services.isdisjoint(self.subscribing_services.get(topic, ()))
-        can_overtake = self.model.facts.get(
-            ("topics", topic, "publish_order")
-        ) == "preserved" and any(
-            len(set(own)) > 1 for own in self._parts.outboxes.get(topic, {}).values()
+        is_declared = self.model.facts.get(("topics", topic, "publish_order")) == "preserved"
+        can_overtake = is_declared and can_overtake_outbox(
+            self._parts.outboxes.get(topic, {}),
+            self._parts.sends.get(Channel(topic, is_topic=True), {}),
+            self.model.facts.get(("topics", topic, "ordering")),
         )
         is_direct = sources == {None} or can_overtake
         return TopicSources(tuple(outboxes), is_direct, is_consumed and len(services) > 1)

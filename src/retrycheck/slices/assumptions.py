@@ -45,6 +45,7 @@ AssumptionCode = Literal[
     "primary-reads",
     "session-lock-connection",
     "stored-refusal",
+    "unsearched-roots",
 ]
 
 _TEXTS: dict[AssumptionCode, str] = {
@@ -95,6 +96,8 @@ _TEXTS: dict[AssumptionCode, str] = {
     "primary-reads": "reads without `lagging` see the primary database",
     "session-lock-connection": "a `session` lock uses the connection that runs the statements",
     "stored-refusal": "work after which every path rejects only records the refusal",
+    "unsearched-roots": "no violation needs more roots than `bounds.inputs`; the search of longer "
+    "lists of roots ended at its limit",
 }
 
 ASSUMPTIONS = {code: Assumption(code, text) for code, text in _TEXTS.items()}

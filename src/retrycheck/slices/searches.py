@@ -5,7 +5,6 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from retrycheck.model.steps import iter_steps
 from retrycheck.schema.goals import FindingKey, StepReference
 from retrycheck.schema.traces import Semantics, Trace
 from retrycheck.schema.values import Value
@@ -15,8 +14,6 @@ EngineName = Literal["kernel", "solver"]
 # Orders the tasks of a search: by list, and breadth first within a list.
 TaskPosition = tuple[int, int, tuple[int, ...]]
 
-# The `reached_steps` of a composed search have these three numbers for each step of its operations.
-REACH_KINDS = ("performed", "true", "false")
 
 _STATE_ADVICE = (
     "which multiply with each input, attempt and retry, and with each poller and subscriber that "
@@ -228,14 +225,3 @@ def join_results(results: Iterable[SearchResult]) -> SearchResult:
             offset + result.list_count, (*joined.records, *records), joined.limit or result.limit
         )
     return joined
-
-
-def number_composed_marks(slice_: Slice) -> dict[tuple[str, int, str], int]:
-    """Return the item of `reached_steps` for each operation, step index and `REACH_KINDS` item."""
-    marks = (
-        (operation.name, step.index, kind)
-        for operation in (slice_.operation, *slice_.peers)
-        for step in iter_steps(operation.steps)
-        for kind in REACH_KINDS
-    )
-    return {mark: number for number, mark in enumerate(marks)}

@@ -46,8 +46,8 @@ class TopicSources(Value, frozen=True):
     Of several sources, `UNNAMED_OUTBOXES` stand for all but an outbox with `ordering: none`.
     `has_other_publisher` is known only where a service both publishes and subscribes to the topic.
     It tells that a continuation or the checked operation can get a message from an operation that
-    the check does not cover. Several sources have `has_direct_publisher` only if one service uses
-    more than one of them, although the topic declares `publish_order: preserved`.
+    the check does not cover. Several sources have `has_direct_publisher` only if messages of one
+    key can take more than one of them, although the topic declares `publish_order: preserved`.
     """
 
     outboxes: tuple[str, ...] = ()
@@ -82,7 +82,7 @@ UNDONE_COUNTER = "undone calls"
 
 class UnexposedValue(Value, frozen=True):
     """Until a step has been performed, or committed if it is a transaction, no root can know the
-    result of the call of `GENERATOR` with `binding`."""
+    result of the call of `GENERATOR` with `binding`. A call that its external replays is exempt."""
 
     operation: str
     step_index: int
@@ -101,9 +101,12 @@ class Composition(Value, frozen=True):
     cases. With `is_abstract`, this slice is such a one, so a violation is no finding. With
     `has_free_failures`, its attempts can fail anywhere, so its states need not be finite.
     `input_bound` is the number of roots in the longest list, without those that set up rows.
-    `further_root_lists` exceed it. A violation in one counts, but a proof need not cover them.
+    `further_root_lists` exceed it. A violation in one counts. A proof must cover the short ones
+    without their faults, unless the flow `declares_inputs`. It `omits_further_lists` if they are
+    too many.
     `fault_bound` is the declared one. `root_operations` get roots, in these lists or in others.
     The attempts of `infallible_operations` fail only by a fault, so none of their inputs is stuck.
+    Without `reports_marks`, a search reports no reached step, and so confirms none.
     """
 
     table: str
@@ -126,6 +129,9 @@ class Composition(Value, frozen=True):
     fault_bound: int = DEFAULT_FAULT_BOUND
     root_operations: tuple[str, ...] = ()
     unexposed_values: tuple[UnexposedValue, ...] = ()
+    reports_marks: bool = True
+    declares_inputs: bool = False
+    omits_further_lists: bool = False
 
     def find_fault_limit(self, operations: Sequence[str]) -> int | None:
         """Return `None` if no list has the roots `operations`."""

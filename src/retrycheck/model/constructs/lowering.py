@@ -13,6 +13,7 @@ from retrycheck.model.constructs.runtime_facts import (
     Facts,
     extend_windows,
     lower_facts,
+    remove_outlasted_windows,
 )
 from retrycheck.model.declarations import Message, Service
 from retrycheck.model.intent import Intent
@@ -77,7 +78,13 @@ class ModelLowering:
         lowerings = map(operator.attrgetter("fact_lowering"), compiled.values())
         if needed := [lowering for lowering in lowerings if lowering != NO_FACT_LOWERING]:
             waits = {n: s for each in compiled.values() for n, s in each.wait_seconds.items()}
-            model = model._replace(facts=extend_windows(lower_facts(model.facts, needed), waits))
+            facts = remove_outlasted_windows(
+                extend_windows(lower_facts(model.facts, needed), waits),
+                (name for lowering in needed for name in lowering.workflows),
+                state.services.values,
+                state.externals.values,
+            )
+            model = model._replace(facts=facts)
         layouts, names = self._finder.find_layouts(state, *other_states)
         if names:
             model = self._widen_model(model, layouts, [n for n in names if n in compiled])

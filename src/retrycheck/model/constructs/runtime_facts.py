@@ -4,7 +4,7 @@
 |---|---|
 | `batch` | A failure sends the earlier messages of the batch again, although they have returned. |
 | `durable` | An activity's result outlives its attempt, and other inputs run before the next one. |
-| `wait` | Its `timeout` can exceed the `retry_window`. |
+| `wait` | Its `timeout` can exceed the `retry_window`, and so can a wait without one. |
 | `durable`, `transactional` | The engine or an abort repeats steps, whatever the broker does. |
 | `dead_letters` | The inlined consumer has a delivery, members and a retry window of its own. |
 """
@@ -12,10 +12,13 @@
 from collections.abc import Iterable, Mapping
 
 from retrycheck.model.constructs.topics import read_subscription
+from retrycheck.model.constructs.untimed_waits import reuses_key_after_wait
+from retrycheck.model.declarations import External, Service
 from retrycheck.model.facts import DELIVERIES, Delivery, Mode, list_definitions, resolve_delivery
 from retrycheck.model.syntax.nodes import MappingNode, Node, get_entries
 from retrycheck.model.syntax.reader import NodeReader
 from retrycheck.schema.facts import FactPath, FactValue
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Value
 
 Facts = dict[FactPath, FactValue]
@@ -98,6 +101,25 @@ def extend_windows(facts: Facts, wait_seconds: Mapping[str, int]) -> Facts:
         if window <= seconds
     }
     return facts | windows if windows else facts
+
+
+def remove_outlasted_windows(
+    facts: Facts,
+    workflows: Iterable[str],
+    services: Mapping[str, Service],
+    externals: Mapping[str, External],
+) -> Facts:
+    """The planner of a flow does the same with the receivers in other services."""
+    paths = set[FactPath]()
+    for name in workflows:
+        operations = services[get_service_name(name)].operations
+        if (
+            isinstance(facts.get(path := ("operations", name, "retry_window")), int)
+            and name in operations
+            and reuses_key_after_wait(operations[name], operations.values(), services, externals)
+        ):
+            paths.add(path)
+    return {path: value for path, value in facts.items() if path not in paths} if paths else facts
 
 
 def _remove_exclusion(facts: Facts, name: str) -> None:

@@ -1,7 +1,7 @@
 """Lowers the operations of a scope to one slice, in which tables and locks name their service."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from itertools import chain
 from typing import TypeVar
 
@@ -16,6 +16,7 @@ from retrycheck.analysis.footprints import (
     is_send,
     list_return_statuses,
 )
+from retrycheck.model.constructs.untimed_waits import reuses_key_after_wait
 from retrycheck.model.declarations import External, FieldType, Message, Operation, Table
 from retrycheck.model.expressions import (
     Binary,
@@ -47,7 +48,7 @@ from retrycheck.planner.intent.shared_quantities import COUNT_COLUMN, add_count_
 from retrycheck.planner.intent.verdicts import IntentGoal
 from retrycheck.planner.intent.views import RunView
 from retrycheck.premises.slicing import admit_tested_nulls
-from retrycheck.schema.facts import Fact
+from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.schema.goals import Goal, StepReference
 from retrycheck.schema.requirements import Bounds, get_service_name
 from retrycheck.schema.traces import Event, Segment, Violation
@@ -155,6 +156,17 @@ def restore_step_indexes(segment: Segment, cut: Cut) -> Segment:
     return replace(segment, events=events, violation=restore_step(segment.violation))
 
 
+def _iter_outlasted_windows(
+    view: RunView, names: Collection[str], externals: Mapping[str, External]
+) -> Iterator[FactPath]:
+    """The whole operations decide, since a cut can omit a `wait`."""
+    services = {get_service_name(name): view.get_profile(name).service for name in names}
+    operations = [services[get_service_name(name)].operations[name] for name in names]
+    for operation in operations:
+        if reuses_key_after_wait(operation, operations, services, externals):
+            yield "operations", operation.name, "retry_window"
+
+
 def build_composed_slice(
     view: RunView,
     goal: IntentGoal,
@@ -207,6 +219,8 @@ def build_composed_slice(
     steps = (step for operation in operations.values() for step in iter_steps(operation.steps))
     for name in {s.table for s in steps if isinstance(s, Update) and COUNT_COLUMN in s.assignments}:
         tables[name] = add_count_column(tables[name])
+    outlasted = set(_iter_outlasted_windows(view, operations, externals))
+    facts = {f for f in facts if f.path not in outlasted or not isinstance(f.value, int)}
     first, *peers = operations.values()
     start_counts = {
         name: own

@@ -115,7 +115,12 @@ def iter_goals(model: Model, options: RunOptions) -> Iterator[IntentGoal]:
         bounds = {"inputs": model.bounds.inputs, "faults": intent.fault_bound}
         bounds |= own_bounds | options.bounds
         return IntentGoal(
-            f"{name}/{requirement}", name, bounds["inputs"], bounds["faults"], intent.open_topics
+            f"{name}/{requirement}",
+            name,
+            bounds["inputs"],
+            bounds["faults"],
+            intent.open_topics,
+            declares_inputs="inputs" in own_bounds | options.bounds,
         )
 
     covering_flows = defaultdict[str, dict[str, Flow]](dict)

@@ -5,8 +5,14 @@ from collections.abc import Collection, Container, Iterator, Mapping
 from msgspec.structs import replace
 
 from retrycheck.analysis.data_flows import DataFlow
-from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import BindingMember, Expression, Fresh, iter_nodes
+from retrycheck.model.declarations import External, Operation
+from retrycheck.model.expressions import (
+    BindingMember,
+    Expression,
+    Fresh,
+    get_binding_name,
+    iter_nodes,
+)
 from retrycheck.model.rewriting import expand_steps, substitute_operands
 from retrycheck.model.steps import (
     Call,
@@ -18,6 +24,7 @@ from retrycheck.model.steps import (
     Write,
     get_expressions,
     iter_steps,
+    list_bound_names,
 )
 from retrycheck.planner.intent.views import RunView
 from retrycheck.slices.slices import GENERATED_MEMBER, GENERATOR, INTERNAL_TARGETS, UnexposedValue
@@ -43,7 +50,11 @@ def iter_unexposed_values(
 ) -> Iterator[UnexposedValue]:
     """`operations` are cut and call the generator. A step that the cut omits can expose a value."""
     for name, site in sorted(sites):
-        indexes = set(_iter_unexposed_steps(view.get_profile(name).get_data_flow(name), site))
+        flow, externals = (
+            view.get_profile(name).get_data_flow(name),
+            view.get_plan(name).context.externals,
+        )
+        indexes = set(_iter_unexposed_steps(flow, site, externals))
         for position, step in enumerate(iter_steps(operations[name].steps)):
             is_internal = isinstance(step, Call) and step.target in INTERNAL_TARGETS
             if step.index in indexes and not is_internal:
@@ -55,10 +66,13 @@ def _name_binding(site: int) -> str:
     return f"{GENERATOR} {site}"
 
 
-def _iter_unexposed_steps(flow: DataFlow, site: int) -> Iterator[int]:
+def _iter_unexposed_steps(
+    flow: DataFlow, site: int, externals: Mapping[str, External]
+) -> Iterator[int]:
     """Yield the index of each effect before which no path stores, sends or returns the value.
 
-    A call with `retry` can be sent a second time, when it has already exposed the value.
+    A call with `retry` can be sent a second time, when it has already exposed the value. But if its
+    external keeps the key for good, a call that is no replay shows that each earlier one was lost.
     """
     exposures = [
         step
@@ -69,6 +83,7 @@ def _iter_unexposed_steps(flow: DataFlow, site: int) -> Iterator[int]:
     transactions = [step for step in flow.steps if isinstance(step, Transaction)]
     nested = {each.index for step in transactions for each in iter_steps(step.steps)}
     for step in flow.steps:
+        is_keyed = _has_permanent_key(step, externals)
         if isinstance(step, Transaction):
             members = list(iter_steps(step.steps))
             # A later send can have read the value from an uncommitted row.
@@ -76,12 +91,32 @@ def _iter_unexposed_steps(flow: DataFlow, site: int) -> Iterator[int]:
             sent = (e for e in members if first is not None and e.index >= first)
             is_effect = not any(map(_is_direct_send, sent))
         elif _is_direct_send(step):
-            is_effect = not getattr(step, "retry", False)
+            is_effect = is_keyed or not getattr(step, "retry", False)
         else:
             is_effect = isinstance(step, Write | Publish) and step.index not in nested
-        earlier = (each for each in exposures if each.index < step.index)
+        earlier = (
+            each
+            for each in exposures
+            if each.index < step.index and not (is_keyed and _is_same_call(flow, each, step))
+        )
         if is_effect and not any(flow.can_both_run(each, step) for each in earlier):
             yield step.index
+
+
+def _has_permanent_key(step: Step, externals: Mapping[str, External]) -> bool:
+    if not isinstance(step, Call) or not step.key or step.calls_operation:
+        return False
+    external = externals[step.target]
+    return external.idempotency == "by_key" and external.retention is None
+
+
+def _is_same_call(flow: DataFlow, first: Step, second: Step) -> bool:
+    """Both have one target and one key, whose names have a single definition."""
+    if not (isinstance(first, Call) and isinstance(second, Call)):
+        return False
+    names = [name for step in flow.steps for name in list_bound_names(step)]
+    is_fixed = all(names.count(get_binding_name(n) or "") <= 1 for n in flow.iter_nodes(first.key))
+    return is_fixed and (first.target, first.key) == (second.target, second.key)
 
 
 def _is_direct_send(step: Step) -> bool:

@@ -28,6 +28,8 @@ from retrycheck.semantics.bounds.returned_values import find_returned_values
 from retrycheck.slices.facts import sort_facts
 from retrycheck.slices.slices import RootList, Slice, edit_composition
 
+# Each further root takes a fault away, so three roots get one.
+_FURTHER_FAULTS = 3
 _Obstacle = tuple[UnknownCause, str]
 _LOW_BOUNDS: _Obstacle = (
     "low_bounds",
@@ -81,23 +83,25 @@ def build_searched_slice(
     )
     slice_ = build_composed_slice(view, goal, operations, counts, roots.lists)
     unexposed_values = tuple(iter_unexposed_values(view, cut.operations, fresh_sites))
-    slice_ = edit_composition(slice_, unexposed_values=unexposed_values)
+    slice_ = edit_composition(
+        slice_, unexposed_values=unexposed_values, declares_inputs=goal.declares_inputs
+    )
     slice_ = edit_composition(
         slice_, input_bound=bounds.input_count, infallible_operations=tuple(sorted(cut.infallible))
     )
     if not isinstance(wait, str):
         slice_ = replace(slice_, facts=sort_facts(wait.union(slice_.facts)))
     # A third root can change what the second reads, or pass a guard that forgets an earlier amount.
-    further_count = Bounds().inputs + 1 + has_long_reset(draft)
-    if further_count > bounds.input_count:
-        longer = list_root_lists(
-            operations, draft.tables, root_names, RootBounds(further_count, 0, 0)
-        )
-        known = {item.operations for item in roots.lists}
-        further = tuple(item for item in longer.lists if item.operations not in known)
-        length = max(len(item.operations) for item in (*roots.lists, *further))
-        slice_ = replace(slice_, bounds=replace(slice_.bounds, inputs=length))
-        slice_ = edit_composition(slice_, further_root_lists=further)
+    further_bounds = RootBounds(Bounds().inputs + 1 + has_long_reset(draft), *[_FURTHER_FAULTS] * 2)
+    longer = list_root_lists(operations, draft.tables, root_names, further_bounds)
+    known = {item.operations: item.fault_limit for item in roots.lists}
+    limited = (replace(item, fault_limit=min(item.fault_limit, 1)) for item in longer.lists)
+    further = tuple(item for item in limited if item.fault_limit > known.get(item.operations, -1))
+    length = max(len(item.operations) for item in (*roots.lists, *further))
+    slice_ = replace(slice_, bounds=replace(slice_.bounds, inputs=length))
+    slice_ = edit_composition(
+        slice_, further_root_lists=further, omits_further_lists=not longer.is_complete
+    )
     return edit_composition(slice_, has_later_rows=has_later_rows, obstacle=obstacle), cut
 
 

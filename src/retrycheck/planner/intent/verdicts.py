@@ -19,7 +19,8 @@ class IntentGoal(Value, frozen=True):
     """All that an obligation reads outside the services. It has `flow`, or else `external`.
 
     `name` is that of the flow or the external. The two bounds are the effective ones.
-    `covering_flows` has those that cover an external without `once_per`.
+    `covering_flows` has those that cover an external without `once_per`. `declares_inputs` is
+    set if its own `bounds` or an option give `input_bound`.
     """
 
     id: str
@@ -32,6 +33,7 @@ class IntentGoal(Value, frozen=True):
     effect: Effect = Effect()
     use_rules: bool = True
     covering_flows: dict[str, Flow] = {}
+    declares_inputs: bool = False
 
     @property
     def key(self) -> tuple[str, ...]:

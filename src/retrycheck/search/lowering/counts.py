@@ -5,9 +5,12 @@ from collections.abc import Iterable
 from retrycheck.model.expressions import InputField
 from retrycheck.model.intent import Count
 from retrycheck.model.steps import Read
+from retrycheck.search.kernel.machine import StepMark
 from retrycheck.search.lowering.builders import Members
 from retrycheck.search.lowering.context import LoweringContext
 from retrycheck.search.lowering.expressions import ExpressionLowering
+
+MARK_FLAGS = {"performed": StepMark.REACHED, "true": StepMark.IS_TRUE, "false": StepMark.IS_FALSE}
 
 
 def lower_counts(

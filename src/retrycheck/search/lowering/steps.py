@@ -7,7 +7,7 @@ from retrycheck.schema.goals import StepReference
 from retrycheck.search.kernel.tables import NONE
 from retrycheck.search.lowering.builders import Members
 from retrycheck.search.lowering.context import LoweringContext
-from retrycheck.search.lowering.counts import lower_counts
+from retrycheck.search.lowering.counts import MARK_FLAGS, lower_counts
 from retrycheck.search.lowering.expressions import ExpressionLowering
 from retrycheck.semantics.bounds.counters import Column, get_updates
 from retrycheck.semantics.continuations.relations import list_included_labels
@@ -15,6 +15,7 @@ from retrycheck.semantics.execution.providers import get_provider, list_working_
 from retrycheck.semantics.properties.compensation import Compensation
 from retrycheck.semantics.properties.findings import Executable, get_step_target
 from retrycheck.semantics.properties.labels import create_work_label
+from retrycheck.semantics.properties.needed_marks import Mark
 
 
 class StepLowering:
@@ -33,6 +34,11 @@ class StepLowering:
     def add_rows(self) -> None:
         for step in self._context.list_steps(self._operation):
             members: Members = {"is_bookkeeping": getattr(step, "bookkeeping", False)}
+            members["needed_marks"] = sum(
+                flag
+                for kind, flag in MARK_FLAGS.items()
+                if Mark(self._operation.name, step.index, kind) in self._context.needed_marks
+            )
             if isinstance(step, Executable):
                 members |= self._lower_executable(step) | self._lower_compensation(step)
                 members |= self._lower_entries(step)

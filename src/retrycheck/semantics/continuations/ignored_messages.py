@@ -14,6 +14,7 @@ from retrycheck.semantics.execution.program import Branch, Finish, Variable, is_
 from retrycheck.semantics.execution.transition import AttemptFailedError, Transition
 from retrycheck.semantics.execution.values import Datum, convert_sample
 from retrycheck.semantics.properties.monitors import Monitor
+from retrycheck.semantics.properties.needed_marks import Mark
 
 
 class _MessageEvaluator(Evaluator):
@@ -45,7 +46,8 @@ def ignores_message(
             is_taken = evaluator.evaluate_condition(point.step.condition)
         except AttemptFailedError:
             return False
-        key = subscriber.name, point.step.index, "true" if is_taken else "false"
-        transition.reached_steps += (context.composed_marks[key],)
+        transition.add_mark(
+            Mark(subscriber.name, point.step.index, "true" if is_taken else "false")
+        )
         point = program.points[point.then_point if is_taken else point.else_point]
     return isinstance(point, Finish) and not point.step.values

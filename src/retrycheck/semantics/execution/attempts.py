@@ -49,7 +49,8 @@ def run_attempt(transition: Transition, monitor: Monitor) -> None:
     point, kind = transition.program.points[transition.attempt.point], transition.action.kind
     if registers := transition.program.unexposed_registers.get(transition.attempt.point):
         values = {transition.attempt.registers[register] for register in registers} - {None}
-        if values & calls.collect_started_fields(transition):
+        is_guessed = values & calls.collect_started_fields(transition)
+        if is_guessed and not calls.is_replayed(transition, monitor, point):
             raise StepDisabledError
     try:
         if kind == actions.ERROR:
@@ -208,7 +209,9 @@ def _return_result(transition: Transition, monitor: Monitor, point: Finish) -> N
         index = point.step.index
         is_failure = index >= 0 and isinstance(transition.program.steps[index], Fail)
         reply = CalleeReply(True, point.step.status, values)
-        callees.end_request(transition, callees.ERROR_REPLY if is_failure else reply)
+        callees.end_request(
+            transition, callees.ERROR_REPLY if is_failure else reply, is_return=True
+        )
     is_repeat = input_index >= lineage.root_count and input_index in state.history.returned_inputs
     if state.have_faults_stopped and not is_repeat:
         transition.restart_failure_counts()

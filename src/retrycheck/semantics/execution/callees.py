@@ -40,28 +40,37 @@ def send_request(transition: Transition, point: Send, values: NamedData) -> None
             deliveries=(*state.deliveries, Delivery(*budgets)),
         )
     transition.update_delivery(
-        index, is_started=False, is_settled=False, is_dropped=False, reply=PENDING_REPLY
+        index,
+        is_started=False,
+        is_settled=False,
+        is_dropped=False,
+        reply=PENDING_REPLY,
+        failure_count=0,
     )
     transition.update_attempt(awaited_input=index)
 
 
-def end_request(transition: Transition, reply: CalleeReply) -> None:
+def end_request(transition: Transition, reply: CalleeReply, is_return: bool = False) -> None:
     """The attempt of a callee ends. Its reply is lost unless the caller still waits.
 
-    A durable callee that fails `is_dropped`, and is resumed once faults have stopped. A resend
-    stands for an earlier resumption, which could run beside ever more requests.
+    A durable callee that fails `is_dropped`, and is retried like any input once faults have
+    stopped. A resend stands for an earlier resumption, which could run beside ever more requests.
     """
     index = transition.attempt.input_index
     is_awaited = transition.state.deliveries[index].reply is not None
+    operation = transition.context.lineage.operations[index]
+    has_stopped, delivery = transition.state.have_faults_stopped, transition.state.deliveries[index]
     is_resumed = (
         reply == ERROR_REPLY
-        and not transition.state.have_faults_stopped
-        and is_durable(
-            transition.context.lineage.operations[index], transition.context.slice.tables
-        )
+        and not (is_return and has_stopped)
+        and is_durable(operation, transition.context.slice.tables)
     )
     transition.update_delivery(
-        index, is_settled=not is_resumed, is_dropped=is_resumed, reply=reply if is_awaited else None
+        index,
+        is_settled=not is_resumed,
+        is_dropped=is_resumed,
+        reply=reply if is_awaited else None,
+        failure_count=(delivery.failure_count + 1) * (is_resumed and has_stopped),
     )
 
 

@@ -9,7 +9,7 @@ from retrycheck.semantics.execution import actions, callees
 from retrycheck.semantics.execution.counts import apply_increments, evaluate_counts
 from retrycheck.semantics.execution.evaluation import Evaluator
 from retrycheck.semantics.execution.notes import AlternativeNote, CallNote, CallStatus, FailureNote
-from retrycheck.semantics.execution.program import NOT_FOUND, Reply, Send
+from retrycheck.semantics.execution.program import NOT_FOUND, Point, Reply, Send
 from retrycheck.semantics.execution.providers import get_provider
 from retrycheck.semantics.execution.state import (
     Application,
@@ -72,6 +72,17 @@ def find_repeated_application(state: State, point: Send, request: Request) -> Ap
         return None
     is_unchanged = point.storage == "latest" and stored.values == request.values
     return stored if point.storage == "first" or is_unchanged else None
+
+
+def is_replayed(transition: Transition, monitor: Monitor, point: Point) -> bool:
+    """Tell whether `point` calls a `by_key` external that has stored its key."""
+    if not isinstance(point, Send) or point.storage != "first" or point.step.calls_operation:
+        return False
+    try:
+        request = evaluate_request(transition, monitor, point)
+    except AttemptFailedError:
+        return False
+    return find_repeated_application(transition.state, point, request) is not None
 
 
 def send_call(transition: Transition, monitor: Monitor, point: Send) -> int:

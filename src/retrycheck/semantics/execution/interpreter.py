@@ -139,7 +139,8 @@ class Interpreter(Machine):
         if not delivery.is_started and not self._counts_copies(input_index):
             return None if delivery.is_settled else actions.DELIVER
         if self.context.lineage.is_called(input_index):
-            return actions.RETRY if delivery.is_dropped and state.have_faults_stopped else None
+            is_resumed = delivery.is_dropped and state.have_faults_stopped
+            return actions.RETRY if is_resumed and delivery.failure_count < FAILURE_LIMIT else None
         if delivery.is_settled or _is_running(attempts, input_index):
             if delivery.is_dropped and self.runtime[input_index].is_drop_final:
                 is_admitted = False

@@ -13,6 +13,7 @@ from retrycheck.semantics.execution.program import Program
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
 from retrycheck.semantics.execution.state import Attempt, HeldLock, RowId, State
 from retrycheck.semantics.execution.values import Datum, Generated, Record
+from retrycheck.semantics.properties.needed_marks import Mark
 
 _Container = Record | tuple[object, ...] | frozenset[object]
 
@@ -171,9 +172,13 @@ class Transition:
     def mark_reached(self, step: Step, kind: str = "performed") -> None:
         slice_, operation = self.context.slice, self.program.operation
         if slice_.composition is not None:
-            self.reached_steps += (self.context.composed_marks[operation, step.index, kind],)
+            self.add_mark(Mark(operation, step.index, kind))
         elif operation == slice_.goal.operation and kind == "performed":
             self.reached_steps = (step.index,)
+
+    def add_mark(self, mark: Mark) -> None:
+        if mark in self.context.composed_marks:
+            self.reached_steps += (self.context.composed_marks[mark],)
 
     def mark_repeated(self, step: Publish | Call) -> None:
         is_monitored = self.context.classes[self.attempt.input_index] is not None

@@ -13,7 +13,10 @@ from retrycheck.semantics.properties.monitors import Monitor
 
 
 class CounterMonitor(Monitor):
-    """A root that is stuck can wait for one that its list lacks, so that is a finding of may."""
+    """A root that is stuck can wait for one that its list lacks, so that is a finding of may.
+
+    A durable callee may wait for ever, if the conditions hold without its later steps.
+    """
 
     def __init__(
         self,
@@ -43,6 +46,7 @@ class CounterMonitor(Monitor):
         if composition.admits_stuck_inputs:
             return None
         for index, delivery in reversed(list(enumerate(state.deliveries))):
-            if not delivery.is_settled and (self._is_may or index >= context.lineage.root_count):
+            is_stuck = not (delivery.is_settled or context.lineage.is_called(index))
+            if is_stuck and (self._is_may or index >= context.lineage.root_count):
                 return MonitorViolation("never-completes", table, index)
         return None

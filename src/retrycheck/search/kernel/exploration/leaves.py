@@ -22,7 +22,7 @@ from retrycheck.search.kernel.exploration.explorer import (
 )
 from retrycheck.search.kernel.exploration.inputs import bind_inputs
 from retrycheck.search.kernel.exploration.scenarios import start_scenario
-from retrycheck.search.kernel.exploration.witnessed_counts import witness_counts
+from retrycheck.search.kernel.exploration.witnessed_marks import witness_marks
 from retrycheck.search.kernel.reductions.independence import (
     find_component,
     group_inputs,
@@ -183,7 +183,7 @@ def run_leaf(run: LeafRun) -> int:
             if not is_violated and is_shared_component(machine) and not scenario.is_shared:
                 abort(Abort.SHARED_LISTS)
             if has_pooled_inputs(machine):
-                witness_counts(run.explorer, run.step_marks)
+                witness_marks(run.explorer, run.step_marks)
             for step in range(len(run.step_marks)):
                 run.step_marks[step] |= scenario.step_marks[step]
             return progress

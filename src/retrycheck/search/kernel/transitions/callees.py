@@ -86,10 +86,10 @@ def send_request(machine: Machine, callee: int, values: int) -> None:
 
 
 @compiled
-def end_request(machine: Machine, reply: int) -> None:
+def end_request(machine: Machine, reply: int, is_return: bool) -> None:
     """The attempt of a callee ends. Its reply is lost unless the caller still waits.
 
-    A durable callee that fails `IS_DROPPED`, and is resumed once faults have stopped.
+    A durable callee that fails `IS_DROPPED`, and is retried once faults have stopped.
     """
     if has_pooled_inputs(machine):
         if reply != FALSE or have_faults_stopped(machine):
@@ -97,10 +97,12 @@ def end_request(machine: Machine, reply: int) -> None:
             emit_event(machine, EventKind.REPLY, subject)
         return
     is_durable = get_operation(machine, machine.actor.input_index).is_durable
+    cell_index, has_stopped = get_acting_input(machine).delivery_cell, have_faults_stopped(machine)
     flags = Delivery.IS_STARTED | Delivery.IS_SETTLED
-    if is_durable and reply == FALSE and not have_faults_stopped(machine):
-        flags = Delivery.IS_STARTED | Delivery.IS_DROPPED
-    write_cell(machine, get_acting_input(machine).delivery_cell, make_number(flags))
+    if is_durable and reply == FALSE and not (is_return and has_stopped):
+        failure_count = (read_number(machine, cell_index) // Delivery.ONE_FAILURE + 1) * has_stopped
+        flags = Delivery.IS_STARTED | Delivery.IS_DROPPED | failure_count * Delivery.ONE_FAILURE
+    write_cell(machine, cell_index, make_number(flags))
     if read_reply(machine, machine.actor.input_index) != NULL:
         _write_reply(machine, machine.actor.input_index, reply)
 

@@ -13,7 +13,7 @@ from retrycheck.search.kernel.accessors import (
 from retrycheck.search.kernel.cells import CellKind, find_cell
 from retrycheck.search.kernel.enums import ActionKind, Application, LateCall, Status
 from retrycheck.search.kernel.machine import Machine, StepMark
-from retrycheck.search.kernel.points import Point
+from retrycheck.search.kernel.points import Point, PointKind
 from retrycheck.search.kernel.races.copies import judge_overtaken_call, record_overwrite
 from retrycheck.search.kernel.races.monitor import record_race_step
 from retrycheck.search.kernel.reductions.eager_calls import (
@@ -402,6 +402,21 @@ def _keep_late_call(machine: Machine, point: Point, request: int) -> None:
             return
     late_call = make_triple(store, point_number, request, FALSE)
     write_cell(machine, cell_index, append_element(store, late_calls, late_call))
+
+
+@compiled
+def is_replayed(machine: Machine, point: Point) -> bool:
+    """Return whether `point` calls a `by_key` external that has stored its key."""
+    if point.kind != PointKind.SEND:
+        return False
+    call, step = machine.model.calls[point.target], machine.model.steps[point.step]
+    if call.storage_kind != Storage.FIRST or call.calls_operation:
+        return False
+    name = evaluate_name(machine, CellKind.APPLICATION, step.target, point.key)
+    if not is_running(machine):
+        return False
+    cell_index = _find_application_cell(machine, call, name, NULL)
+    return _read_repeated_application(machine, call, cell_index, NULL) != NULL
 
 
 @compiled

@@ -105,7 +105,7 @@ from retrycheck.search.kernel.transitions.attempts import (
     holds_any_lock,
 )
 from retrycheck.search.kernel.transitions.callees import end_request, make_reply, stop_waiting
-from retrycheck.search.kernel.transitions.calls import send_call
+from retrycheck.search.kernel.transitions.calls import is_replayed, send_call
 from retrycheck.search.kernel.transitions.commits import commit_transaction, take_snapshot
 from retrycheck.search.kernel.transitions.counts import judge_counters
 from retrycheck.search.kernel.transitions.expressions import (
@@ -231,7 +231,7 @@ def _return_result(machine: Machine, point: Point) -> None:
     elif machine.model.has_recovery or not is_open:
         _acknowledge_input(machine)
     if is_called(machine, input_index):
-        end_request(machine, make_reply(machine, point, values))
+        end_request(machine, make_reply(machine, point, values), True)
     is_read_later = machine.model.has_recovery and input_index >= machine.scenario.root_count
     is_read_later &= machine.model.is_composed or not is_poller(machine, input_index)
     if machine.model.has_consumers and (is_exact(machine) or (is_read_later and not is_open)):
@@ -375,7 +375,11 @@ def _run_step(machine: Machine) -> None:
     if kind == ActionKind.DISCONNECT:
         _record_step(machine, 0)
         lose_connection(machine)
-    elif point.unexposed_registers != 0 and has_guessed_register(machine, point):
+    elif (
+        point.unexposed_registers != 0
+        and has_guessed_register(machine, point)
+        and not is_replayed(machine, point)
+    ):
         set_status(machine, Status.DISABLED)
     elif kind == ActionKind.ERROR or is_lost:
         has_choice = kind == ActionKind.STEP and not _lacks_snapshot(machine, point)
@@ -642,7 +646,7 @@ def continue_attempt(machine: Machine) -> None:
     attempt.is_witness = attempt.is_witness and _is_unnoticed(machine)
     if is_called(machine, attempt.input_index):
         if is_crash or transition.status == Status.FAILED:
-            end_request(machine, FALSE)
+            end_request(machine, FALSE, False)
             if has_pooled_inputs(machine) and have_faults_stopped(machine):
                 transition.leaves_token = needs_token(machine, attempt.input_index)
     elif transition.status == Status.FAILED:

@@ -1,9 +1,8 @@
-# The id first leaves in a call with `retry`, whose count no cancellation can precede.
-# expected failure: a root can name a generated value just before a call with `retry` sends it
+# The provider forgets the key, so the resent call does work after the id has been exposed.
 # The labels are model-labelled.
-# expect sale/invariants: proven
+# expect sale/invariants: not_proven
 externals:
-  carrier: {idempotency: by_key}
+  carrier: {idempotency: by_key, retention: 1h}
 flows:
   sale: {key: order_id, counters: [placed, cancelled], before: {placed: row.cancelled == 0}, covers: carrier}
 services:

@@ -1,9 +1,9 @@
-"""Confirms by random walks of the exact search that a pooled one has rightly reached each count.
+"""Confirms by random walks of the exact search that a pooled one has rightly reached each mark.
 
-The smallest list that reaches a count decides which longer lists a proof needs. A pooled search has
-any number of faults, so it could make a list look sufficient that is not. A counted step therefore
-keeps its mark only if an execution within the bounds has it. Walks are a function of the leaf, so
-no result depends on chance.
+The marks decide whether the bounds suffice, and which longer lists a proof needs. A pooled search
+has any number of faults, so it could make a list look sufficient that is not. If the walks miss one
+of its marks, the exact search decides the leaf. Walks are a function of the leaf, so no result
+depends on chance.
 """
 
 from retrycheck.search.kernel.enums import Precision
@@ -22,29 +22,34 @@ from retrycheck.search.kernel.exploration.saturation import (
     load_seed,
     save_seed,
 )
-from retrycheck.search.kernel.machine import Machine, StepMark
+from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.stacks import push_word
 from retrycheck.search.kernel.terms import NULL
 from retrycheck.search.kernel.words import copy_words, fill_words, has_bit
-from retrycheck.search.native.primitives import Abort, abort, compiled, get_pointer, get_slice
+from retrycheck.search.native.primitives import (
+    Abort,
+    abort,
+    compiled,
+    count_trailing_zeros,
+    get_pointer,
+    get_slice,
+)
 from retrycheck.search.native.records import Vector
 
 # The walks end after this many steps without a new mark.
 _QUIET_STEP_COUNT = 12_000
 _MAX_WALK_LENGTH = 256
 _MASK_BITS = 60
-# A list with fewer faults is expected to miss some steps.
-_FULL_FAULT_LIMIT = 2
-# The marks of a task have this bit for a step that its walks have missed.
-_IS_MISSED = 16
+# An item of `Scenario.open_steps` is a step and one `StepMark` flag.
+_ITEM_LENGTH = 2
 
 
 @compiled
 def _count_open_steps(machine: Machine) -> int:
-    """`Scenario.open_steps` lists the steps that the walks look for."""
-    steps, count = machine.scenario.open_steps, 0
-    for index in range(steps.count):
-        count += machine.scenario.step_marks[steps.words[index]] & StepMark.REACHED == 0
+    """`Scenario.open_steps` lists the marks that the walks look for."""
+    items, count = machine.scenario.open_steps, 0
+    for index in range(0, items.count, _ITEM_LENGTH):
+        count += machine.scenario.step_marks[items.words[index]] & items.words[index + 1] == 0
     return count
 
 
@@ -154,29 +159,18 @@ def _run_walks(explorer: Explorer) -> None:
 
 
 @compiled
-def witness_counts(explorer: Explorer, known_marks: Vector) -> None:
-    """Reduce `Scenario.step_marks`. `known_marks` are those of the task's earlier leaves.
-
-    The exact search follows if a list with all faults misses a step.
-    """
+def witness_marks(explorer: Explorer, known_marks: Vector) -> None:
+    """Confirm the needed `Scenario.step_marks` that the task's earlier leaves have not set."""
     machine = explorer.expander.machine
-    scenario, marks, steps = (
-        machine.scenario,
-        machine.scenario.step_marks,
-        machine.scenario.open_steps,
-    )
-    steps.count, has_missed_step = 0, False
+    marks, items = machine.scenario.step_marks, machine.scenario.open_steps
+    items.count = 0
     for step in range(len(known_marks)):
-        is_new = marks[step] & ~known_marks[step] & StepMark.REACHED != 0
-        if is_new and machine.model.steps[step].counts != 0:
-            marks[step] &= ~StepMark.REACHED
-            has_missed_step |= known_marks[step] & _IS_MISSED != 0
-            if known_marks[step] & _IS_MISSED == 0:
-                push_word(steps, step)
+        new_marks = marks[step] & machine.model.steps[step].needed_marks & ~known_marks[step]
+        marks[step] &= ~new_marks
+        while new_marks != 0:
+            push_word(items, step)
+            push_word(items, 1 << count_trailing_zeros(new_marks))
+            new_marks &= new_marks - 1
     _run_walks(explorer)
-    for index in range(steps.count):
-        if marks[steps.words[index]] & StepMark.REACHED == 0:
-            known_marks[steps.words[index]] |= _IS_MISSED
-            has_missed_step = True
-    if has_missed_step and scenario.fault_limit >= _FULL_FAULT_LIMIT:
+    if _count_open_steps(machine) != 0:
         abort(Abort.IMPRECISE)

@@ -1,0 +1,21 @@
+# The id first leaves in a call that its own handler of a timeout repeats.
+# The labels are model-labelled.
+# expect sale/invariants: proven
+externals:
+  carrier: {idempotency: by_key}
+flows:
+  sale: {key: order_id, counters: [placed, cancelled], before: {placed: row.cancelled == 0}, covers: carrier}
+services:
+  orders:
+    operations:
+      place:
+        request: {fields: {id: string}, identity: id}
+        requires: {idempotency: false}
+        steps:
+          - let: {order_id: fresh()}
+          - {call: carrier, key: [place, order_id], on_timeout: {call: carrier, key: [place, order_id], counts: {sale.placed: order_id}}, counts: {sale.placed: order_id}}
+          - {return: ok, values: {order_id: order_id}}
+      cancel:
+        request: {fields: {order_id: string}, identity: order_id}
+        steps: {call: carrier, key: input.order_id, counts: {sale.cancelled: input.order_id}}
+runtime: {operations: {orders.place: {routing: round_robin}, orders.cancel: {routing: round_robin}}}
