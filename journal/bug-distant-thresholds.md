@@ -16,6 +16,7 @@ All labels are model-labelled.
 | A skip by a symbolic distance, which passes no literal of its column | **Chosen.** It needs no threshold, only the knowledge that one may be far |
 
 `checker/tested_counters.py` follows each comparison back to the counters and constants behind it. Columns, sent fields and the results of reads by prefix can skip.
+Beside symbolic amounts the distances multiplied the cases: `limit_of_amount_fix` ended at a limit after minutes. Such a column skips to just before each of its constants instead.
 A skip omits the counts of the skipped inputs, which can break a correct condition, as when a stored counter guards `released <= held`. Three things limit that:
 
 - A counter that one root can move by any amount does not skip.
@@ -24,4 +25,4 @@ A skip omits the counts of the skipped inputs, which can break a correct conditi
 
 **Left.** An equation between counts that only a counter with a distant limit keeps true is `low_bounds`, until the bounds pass that limit.
 
-**Tests.** `tests/intent/test_distant_thresholds.py` has thirteen forms, each faulty and repaired.
+**Tests.** `tests/intent/test_distant_thresholds.py` has fourteen forms, each faulty and repaired.

@@ -36,6 +36,12 @@ FORMS = {
         "driver.rides == 5",
         "driver.rides == 50",
     ),
+    "limited_amount": (
+        TABLE,
+        f"{READ}, {create_update('rides: row.rides + input.stop_count')}",
+        "driver.rides == 0",
+        "driver.rides == 90",
+    ),
     "decrement": (
         TABLE,
         f"{create_update('other: row.other - 1')}, {READ}",
@@ -88,7 +94,11 @@ CONDITIONS = {
 MODEL = """
 topics:
   rides:
-    fields: {ride_id: string, driver_id: string, target: {int: {min: 10}}}
+    fields:
+      ride_id: string
+      driver_id: string
+      target: {int: {min: 10}}
+      stop_count: {int: {min: 1, max: 3}}
     identity: ride_id
   bonuses: {fields: {ride_id: string, driver_id: string, rides: int}, identity: ride_id}
 externals:

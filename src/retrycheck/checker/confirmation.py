@@ -12,6 +12,7 @@ from retrycheck.model.declarations import Operation
 from retrycheck.semantics.traces.replay import ReplayError
 from retrycheck.slices.approximations import SliceApproximation, explain_approximations
 from retrycheck.slices.results import Finding, LocalResult
+from retrycheck.slices.sent_conditions import ignore_unsent_inputs
 from retrycheck.slices.slices import Slice
 
 
@@ -58,6 +59,9 @@ def _iter_restrictions(
             restricted = replace(
                 restricted, operation=_separate_messages(restricted, approximation)
             )
+        elif approximation.kind == "excludes_input":
+            operation = ignore_unsent_inputs(restricted.operation, approximation.conditions)
+            restricted = replace(restricted, operation=operation)
     if restricted != slice_:
         yield restricted
     names = {

@@ -1,8 +1,9 @@
 """Lets the counters of a composed slice skip ahead, as if further inputs had moved them.
 
-The distance is the initial value of a row that nothing writes, so the search covers each. A column
-passes no literal with which it is compared. The counts of the skipped inputs are omitted, but for
-those of the moving write itself, which go to a counter of their own.
+The distance is the initial value of a row that nothing writes, so the search covers each, unless
+the steps add amounts of their own. A column passes no literal with which it is compared. The counts
+of the skipped inputs are omitted, but for those of the moving write itself, which go to a counter
+of their own.
 """
 
 from collections.abc import Iterator, Mapping
@@ -104,13 +105,18 @@ class _SkipBuilder:
             if item.target not in self._is_open or not item.sources:
                 continue
             name = item.target[1]
-            read, distance = self._read_distance(operation, step, name)
             if isinstance(step, Write) and (value := get_updates(step).get(name)):
-                skips = self._iter_column_skips(step, item, distance)
+                if self._tests.has_variable_addend(item.target):
+                    skips = tuple(self._iter_fixed_skips(step, item))
+                else:
+                    read, distance = self._read_distance(operation, step, name)
+                    updates = self._iter_column_skips(step, item, distance)
+                    skips = _choose_steps(read.table, read, *updates)
                 # A value from an earlier read would overwrite the skip.
                 is_relative = RowColumn(name) in iter_nodes((value,))
-                (before if is_relative else after).extend(_choose_steps(read, *skips))
+                (before if is_relative else after).extend(skips)
             elif isinstance(step, Publish | Call) and is_send(step):
+                read, _ = self._read_distance(operation, step, name)
                 counter, value = self._tests.counters[item.target], step.values[name]
                 choice, sent = _skip_sent_value(read, value, _find_direction(item), counter)
                 before += choice
@@ -128,7 +134,7 @@ class _SkipBuilder:
     def _iter_column_skips(
         self, step: Write, item: Assignment, distance: Expression
     ) -> Iterator[Update]:
-        """Yield an update for each range between two literals, the farthest first."""
+        """Yield the update that stays between two literals, if the column has such a range."""
         name, direction = item.target[1], _find_direction(item)
         counter = self._tests.counters[item.target]
         value = Binary("+" if direction > 0 else "-", RowColumn(name), distance)
@@ -151,6 +157,27 @@ class _SkipBuilder:
                 where = Binary("or", where, condition)
             yield Update(NO_INDEX, step.table, step.key, {name: value}, where, counts=counts)
 
+    def _iter_fixed_skips(self, step: Write, item: Assignment) -> Iterator[Step]:
+        """Skip to just before a constant. A sum of distances and amounts has too many cases."""
+        name, direction = item.target[1], _find_direction(item)
+        counter = self._tests.counters[item.target]
+        reaches: BinaryOperator = ">=" if direction > 0 else "<="
+        thresholds = self._uses[Column(step.table, name)].thresholds
+        ends = set(thresholds)
+        if self._is_open[item.target]:
+            ends |= {*counter.constants, direction * counter.span}
+        for end in sorted(ends, reverse=direction < 0):
+            target = Constant(end - direction)
+            starts = (start for start in sorted(thresholds) if (end - start) * direction > 0)
+            conditions = (
+                Binary(reaches, target, RowColumn(name)),
+                *(Binary(reaches, RowColumn(name), Constant(start)) for start in starts),
+            )
+            skip = Update(
+                NO_INDEX, step.table, step.key, {name: target}, join_conditions(conditions)
+            )
+            yield from _choose_steps(f"skip {step.index} {name} {end}", skip)
+
     def _iter_prefix_members(self, step: PrefixRead) -> Iterator[tuple[str, str]]:
         """Yield the table of the offsets of each member that skips, with that member."""
         owner = PrefixOwner(step.table, len(step.prefix))
@@ -164,7 +191,9 @@ class _SkipBuilder:
             self.tables[table] = Table(key, {member: FieldType("int")}, "present", {member: (0,)})
             read, distance = self._read_distance(operation, step, member)
             value = Binary("+", RowColumn(member), distance)
-            yield from _choose_steps(read, Update(NO_INDEX, table, step.prefix, {member: value}))
+            yield from _choose_steps(
+                read.table, read, Update(NO_INDEX, table, step.prefix, {member: value})
+            )
             yield Read(NO_INDEX, table, step.prefix, binding=f"{table} {step.binding}")
 
     def _add_offsets(self, operation: Operation, step: Step) -> Step:
@@ -183,10 +212,9 @@ class _SkipBuilder:
         return replace(step, counts=tuple(counts))
 
 
-def _choose_steps(read: Read, *steps: Step) -> tuple[Step, ...]:
-    binding = f"{ORACLE} {read.table}"
-    choice = If(NO_INDEX, create_choice_test(binding), (read, *steps))
-    return (Call(NO_INDEX, ORACLE, binding=binding), choice) if steps else ()
+def _choose_steps(name: str, *steps: Step) -> tuple[Step, ...]:
+    binding = f"{ORACLE} {name}"
+    return Call(NO_INDEX, ORACLE, binding=binding), If(NO_INDEX, create_choice_test(binding), steps)
 
 
 def _skip_sent_value(
@@ -201,7 +229,7 @@ def _skip_sent_value(
         else Binary(">=", skipped, Constant(min(counter.constants)))
     )
     skip = If(NO_INDEX, is_within, (Let(NO_INDEX, ((name, skipped),)),))
-    return (Let(NO_INDEX, ((name, value),)), *_choose_steps(read, skip)), Binding(name)
+    return (Let(NO_INDEX, ((name, value),)), *_choose_steps(read.table, read, skip)), Binding(name)
 
 
 def _find_direction(item: Assignment) -> int:

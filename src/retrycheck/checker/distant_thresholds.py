@@ -35,7 +35,7 @@ _MAX_NEAR_SPAN = 2
 def check_distant_thresholds(
     slice_: Slice, root_lists: tuple[RootList, ...], search: LayeredSearch
 ) -> LocalResult | FurtherResult:
-    """Return an unknown, or what the further lists have covered. A proof needs `root_lists`."""
+    """Return an unknown, or what the further lists have covered. A proof needs no further one."""
     assert slice_.composition is not None
     total = FurtherResult()
     for variant, counters in _iter_variants(slice_):
@@ -44,10 +44,11 @@ def check_distant_thresholds(
             return describe_early_end(result)
         if not is_exhaustive(result):
             return _describe_counters(counters, result.find_violation() is not None)
-        further = search_further_lists(variant, slice_.composition.further_root_lists, search)
+        lists = (replace(item, fault_limit=0) for item in slice_.composition.further_root_lists)
+        further = search_further_lists(variant, lists, search)
         if further.violation is not None:
             return _describe_counters(counters, has_violation=True)
-        total = total.join_result(further)
+        total = total.join_result(further._replace(has_short_lists=True))
     return total
 
 

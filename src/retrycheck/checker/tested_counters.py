@@ -71,6 +71,10 @@ class CounterTests:
             self._is_free(source, set()) for source in assignment.sources - {assignment.target}
         )
 
+    def has_variable_addend(self, location: Location) -> bool:
+        """Tell whether a step adds a field or another column to `location`."""
+        return any({location} < item.sources for item in self._by_target[location])
+
     def _is_free(self, location: Location, visited: set[Location]) -> bool:
         """A copy is free if each step stores a free value in it."""
         if location in self._free_fields:

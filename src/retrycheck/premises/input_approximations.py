@@ -8,7 +8,7 @@ from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.reachability import collect_reached_steps
 from retrycheck.model.declarations import FieldType, Operation
-from retrycheck.model.expressions import Constant, InputField
+from retrycheck.model.expressions import Binary, Constant, Expression, InputField, iter_nodes
 from retrycheck.model.steps import Delete, Fail, PrefixRead, Read, Return, Update, Write
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
@@ -16,6 +16,7 @@ from retrycheck.relations.send_summaries import SingleKeyFinder
 from retrycheck.relations.views import derive_relation
 from retrycheck.schema.edits import Edit
 from retrycheck.slices.approximations import SliceApproximation
+from retrycheck.slices.sent_conditions import SentConditions
 
 _Literals = frozenset[tuple[str, Constant]]
 
@@ -35,6 +36,10 @@ def iter_input_approximations(
             flow, _collect_literals(relations, channel, tested)[None]
         ):
             yield SliceApproximation(name, "excludes_step", channel.name, str(index))
+        is_open = name in profile.service.open_requests or operation.topic in relations.open_topics
+        used = frozenset(profile.footprints[name].read_fields)
+        if not is_open and (sent := _collect_conditions(relations, channel, used, tested)[None]):
+            yield SliceApproximation(name, "excludes_input", channel.name, conditions=sent)
     yield from _iter_awaited_inputs(relations, profile, name, has_senders)
 
 
@@ -57,6 +62,31 @@ def _collect_literals(
     """Return what each send on `channel` has in `fields`."""
     sends = relations.send_summaries.get(channel, [])
     return {None: {frozenset(item for item in s.literals if item[0] in fields) for s in sends}}
+
+
+@derive_relation()
+def _collect_conditions(
+    relations: Relations, channel: Channel, used: frozenset[str], tested: frozenset[str]
+) -> Mapping[None, SentConditions]:
+    """Return the guards of each send on `used` fields, with its literals in `tested` ones.
+
+    The result is empty if no send has such a guard.
+    """
+
+    def is_used(guard: Expression) -> bool:
+        return all(n.name in used for n in iter_nodes([guard]) if isinstance(n, InputField))
+
+    sends = relations.send_summaries.get(channel, [])
+    if not any(is_used(guard) for send in sends for guard in send.guards):
+        return {None: ()}
+    conditions = {
+        (
+            *sorted(filter(is_used, send.guards), key=repr),
+            *(Binary("==", InputField(n), v) for n, v in sorted(send.literals) if n in tested),
+        )
+        for send in sends
+    }
+    return {None: () if () in conditions else tuple(sorted(conditions, key=repr))}
 
 
 def _list_unique_edits(operation: Operation, fields: tuple[str, ...]) -> tuple[Edit, ...]:

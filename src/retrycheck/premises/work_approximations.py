@@ -6,22 +6,34 @@ from weakref import WeakKeyDictionary
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
-from retrycheck.model.expressions import Constant, Exists, Expression, Fresh, InputField, Unary
+from retrycheck.model.expressions import (
+    BindingMember,
+    Constant,
+    Exists,
+    Expression,
+    Fresh,
+    InputField,
+    Unary,
+)
 from retrycheck.model.steps import (
     Call,
     Insert,
+    Lock,
     Publish,
+    Read,
     Step,
     Update,
     Write,
     get_expressions,
     get_step_target,
+    iter_steps,
 )
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.edits import Edit
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.properties.labels import create_work_label
 from retrycheck.slices.approximations import SliceApproximation
 from retrycheck.slices.edits import mark_step
@@ -62,7 +74,37 @@ def iter_work_approximations(
     for step in work.steps:
         if isinstance(step, Publish):
             yield from _iter_absorbed_messages(relations, flow, name, step)
+    for target in sorted(set(work.targets.values())):
+        steps = (step for step in work.steps if get_step_target(step) == target)
+        if all(_is_refresh(relations, flow, step) for step in steps):
+            yield SliceApproximation(name, "refreshes_copy", target)
     yield from _iter_shared_work(relations, profile, name)
+
+
+def _is_refresh(relations: Relations, flow: DataFlow, step: Write | Publish | Call) -> bool:
+    """Tell whether `step` overwrites a copy with values that stay locked since they were read."""
+
+    def has_kind(call: Step | None, idempotency: str) -> bool:
+        external = relations.externals.get(call.target) if isinstance(call, Call) else None
+        return external is not None and external.idempotency == idempotency
+
+    def is_current(value: Expression) -> bool:
+        source = flow.find_definition(value.binding) if isinstance(value, BindingMember) else None
+        if isinstance(source, Read):
+            if source.lagging or source.table == getattr(step, "table", None):
+                return False
+            if source.for_update and flow.share_transaction(source, step):
+                return True
+        elif not has_kind(source, "read_only"):
+            return False
+        locks = (list(iter_steps(each.steps)) for each in flow.steps if isinstance(each, Lock))
+        return any(source in steps and step in steps for steps in locks)
+
+    if isinstance(step, Call):
+        values = step.values if has_kind(step, "overwrite") else {}
+    else:
+        values = get_updates(step)
+    return bool(values) and all(is_current(flow.resolve_binding(v)) for v in values.values())
 
 
 def _iter_local_approximations(

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import Channel, get_input_channel, is_send
+from retrycheck.analysis.send_guards import collect_send_guards
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Binding, Constant, Expression, Fresh, InputField
 from retrycheck.model.steps import Call, Delete, If, Insert, Publish, TableStatement, Update, Write
@@ -20,13 +21,15 @@ class SendSummary(NamedTuple):
     """A step may send at most one message for each value of one of `single_keys`.
 
     It copies the second of each of `forwarded_fields` from an input of `source` into the first,
-    and sends one message for each input. That is empty if it can send several.
+    and sends one message for each input. That is empty if it can send several. Its messages meet
+    each of `guards`.
     """
 
     source: Channel
     literals: frozenset[tuple[str, Constant]]
     single_keys: frozenset[FieldSet]
     forwarded_fields: frozenset[tuple[str, str]]
+    guards: frozenset[Expression]
 
 
 def summarize_send(profile: ServiceProfile, name: str, send: Publish | Call) -> SendSummary:
@@ -54,6 +57,7 @@ def _compute_summary(operation: Operation, flow: DataFlow, send: Publish | Call)
         frozenset((f, value) for f, value in values.items() if isinstance(value, Constant)),
         frozenset(single_keys),
         frozenset(forwarded if is_single and operation.poll is None else ()),
+        collect_send_guards(flow, send),
     )
 
 

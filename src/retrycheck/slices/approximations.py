@@ -14,6 +14,7 @@ from retrycheck.schema.edits import Edit
 from retrycheck.schema.traces import Event, Segment
 from retrycheck.schema.values import Value
 from retrycheck.slices import construct_traces as traces
+from retrycheck.slices.sent_conditions import SentConditions, can_be_sent
 
 _TABLE_EVENTS = ("read", "insert", "update", "delete")
 _SEND_EVENTS = ("call", "publish", "outbox")
@@ -37,6 +38,8 @@ class SliceApproximation(Value, frozen=True, order=True):
     | `precedes_status` | a callee | a status that the write of an earlier step may exclude |
     | `sends_once` | the input channel | `fields`, in which two of its messages may never agree |
     | `excludes_step` | the input channel | the index of a step that no sent literals reach |
+    | `excludes_input` | the input channel, whose messages meet `conditions` | |
+    | `refreshes_copy` | a table or an external that only gets values read under a lock | |
     | `awaits_input` | a table | an operation that writes it, and whose input the model sends |
     | `ignores_field` | a topic | a generated field that its subscribers ignore |
     | `repeats_call` | a topic | a target that its subscriber calls as `operation` does |
@@ -64,6 +67,8 @@ class SliceApproximation(Value, frozen=True, order=True):
         "precedes_status",
         "sends_once",
         "excludes_step",
+        "excludes_input",
+        "refreshes_copy",
         "awaits_input",
         "ignores_field",
         "repeats_call",
@@ -82,6 +87,7 @@ class SliceApproximation(Value, frozen=True, order=True):
     subject: str = ""
     fields: tuple[str, ...] = ()
     edits: tuple[Edit, ...] = ()
+    conditions: SentConditions = ()
 
 
 def explain_approximations(
@@ -166,6 +172,22 @@ def _explain_approximation(approximation: SliceApproximation, segment: Segment) 
                 return (
                     f"But no sender of {target} in the model sends the values that reach one of "
                     "those steps. Remove that branch, or narrow the type of its field."
+                )
+        case "excludes_input":
+            inputs = (
+                e for e in segment.trace.scenario.inputs if e.operation == approximation.operation
+            )
+            if not all(can_be_sent(approximation.conditions, each) for each in inputs):
+                return (
+                    f"But each sender of {target} in the model tests its values, and sends no such "
+                    "input. Make that test here too, or narrow the type of the field. If a sender "
+                    "outside the model exists, declare `open: true`."
+                )
+        case "refreshes_copy":
+            if (code, blamed) == ("duplicate-work", target):
+                return (
+                    f"But each attempt only gives {target} the current state, under a lock. If a "
+                    "second refresh is harmless, `accept` this finding."
                 )
         case "awaits_input":
             if code in _WAITING_CODES and _awaits_input(approximation, segment):
