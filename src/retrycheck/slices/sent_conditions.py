@@ -6,7 +6,7 @@ from functools import reduce
 from msgspec.structs import replace
 
 from retrycheck.analysis.data_flows import DataFlow
-from retrycheck.analysis.reachability import decide_condition
+from retrycheck.analysis.reachability import KnownValues, decide_condition
 from retrycheck.model.declarations import Message, Operation
 from retrycheck.model.expressions import (
     Binary,
@@ -25,7 +25,7 @@ SentConditions = tuple[tuple[Expression, ...], ...]
 
 
 def can_be_sent(conditions: SentConditions, scenario_input: ScenarioInput) -> bool:
-    known = {
+    known: KnownValues = {
         InputField(name): f"symbol {value.number}" if isinstance(value, Symbol) else value
         for name, value in scenario_input.fields.items()
     }
