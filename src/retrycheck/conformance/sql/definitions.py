@@ -178,9 +178,15 @@ class TableEditor:
 
     def drop_constraint(self, name: str, kinds: tuple[str, ...], is_optional: bool) -> None:
         if constraint := self._table.find_constraint(name, kinds):
-            self._catalog.remove_constraint(self._table, constraint)
-            if self._table.find_constraint(name, kinds):
+            if (
+                sum(
+                    item.name == name and item.kind in kinds and item.suffix != "idx"
+                    for item in self._table.constraints
+                )
+                > 1
+            ):
                 raise StatementError(f"{self._table.name} has two constraints named {name}")
+            self._catalog.remove_constraint(self._table, constraint)
         elif not is_optional and not _is_default_name_of_check(name):
             raise StatementError(f"the table {self._table.name} has no constraint or index {name}")
 
