@@ -120,8 +120,8 @@ class Load:
                     await self.client.read_project(self._project, url)
                 await self._read_runs(self._runs + self._project_runs)
                 # These are new runs, so their checks do not count against the recovery.
+                self._restart_timeout(timeout)
                 for digest in self._interrupted_submissions[-_RESUBMISSION_COUNT:]:
-                    self._restart_timeout(timeout)
                     await self._resubmit_interrupted_run(digest)
 
     def _restart_timeout(self, timeout):

@@ -24,8 +24,13 @@ from tests.promises.policy_load import PolicyLoad
 from tests.promises.token_load import TokenLoad
 
 _RATES = {"series_rate": 0.2, "company_rate": 0.2, "project_rate": 0.15, "solver_rate": 0.1}
-_GATE_CLIENT_COUNT = 2
+_GATE_CLIENT_COUNT = 3
 _GAP_SECONDS = 3
+# No fault explains these.
+_BUG_EXCEPTIONS = tuple(
+    f"{name}Error"
+    for name in ("Assertion", "Attribute", "Index", "Key", "Name", "Recursion", "Type", "Value")
+)
 
 
 def parse_arguments():
@@ -52,7 +57,7 @@ def inject_faults(fleet, names):
         fleet.wait_for_recovery()
 
 
-def print_logged_exceptions(directory):
+def check_logged_exceptions(directory):
     """A server repeats a run whose planner raised, so no client sees that bug."""
     counts = collections.Counter()
     for path in directory.glob("server-*.log"):
@@ -62,6 +67,8 @@ def print_logged_exceptions(directory):
                 counts[record["role"], record["exception"].splitlines()[-1][:120]] += 1
     for (role, text), count in sorted(counts.items()):
         print(f"{count} times in a {role}: {text}")
+    if bugs := sorted({text for _, text in counts if text.startswith(_BUG_EXCEPTIONS)}):
+        sys.exit(f"the servers logged exceptions that no fault explains: {bugs}")
 
 
 def record_history(directory, store, seed, faults, flood_rate, seeded_bugs):
@@ -113,7 +120,7 @@ def record_history(directory, store, seed, faults, flood_rate, seeded_bugs):
             **_RATES,
         )
         asyncio.run(generate_load(settings, history_path, run_scenario))
-    print_logged_exceptions(directory)
+    check_logged_exceptions(directory)
 
 
 if __name__ == "__main__":

@@ -63,13 +63,16 @@ class Fleet(contextlib.ExitStack):
     def run_admin(self, *arguments):
         """Repeat the command until it succeeds, as an operator does, and return its output."""
         options = (f"--store={self.get_store_url()}", f"--log-dir={self.get_log_path(None)}")
+        failed_attempts = []
 
         def try_command():
             result = run_command("admin", *arguments, *options, text=True)
             print(textwrap.shorten(result.stderr, 100), end="\n" * bool(result.stderr))
             # An earlier attempt can have revoked the token before it failed.
-            is_revoked = arguments[0] == "revoke-token" and "no valid token" in result.stderr
-            return (result.returncode == 0 or is_revoked) and [result.stdout.strip()]
+            is_absent = arguments[0] == "revoke-token" and "no valid token" in result.stderr
+            assert failed_attempts or not is_absent, f"the token {arguments[1]} was lost"
+            failed_attempts.append(result)
+            return (result.returncode == 0 or is_absent) and [result.stdout.strip()]
 
         return wait_until(try_command)[0]
 
