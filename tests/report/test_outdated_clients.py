@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from retrycheck.client.transport import USER_AGENT
 from tests.rollout.test_edits import read_edit_texts
 from tests.support.api import Api
 from tests.support.blocked_models import EDITS, create_blocked_document
@@ -61,7 +62,7 @@ def test_weakening_under_a_selection_is_refused(cluster):
 
 
 @pytest.mark.parametrize(
-    ("agent", "has_obligation"), [("retrycheck", True), ("retrycheck/2", False)]
+    ("agent", "has_obligation"), [("retrycheck", True), ("retrycheck/2", True), (USER_AGENT, False)]
 )
 def test_client_that_cannot_read_blocker_sets_gets_the_regression(cluster, agent, has_obligation):
     api, run_ids = Api(cluster.url, cluster.token), []
@@ -75,6 +76,17 @@ def test_client_that_cannot_read_blocker_sets_gets_the_regression(cluster, agent
     _, excerpt = api.call("POST", EXCERPT, {"base": run_ids[0]}, headers, run_id=run_ids[1])
     ids = {obligation["id"] for obligation in excerpt["report"]["obligations"]}
     assert (ID_PREFIX + "regressions" in ids) == has_obligation
+
+
+def test_first_client_is_refused_an_invalid_base(cluster):
+    api, run_ids = Api(cluster.url, cluster.token), []
+    for text in ("service: {}", read_edit_texts("key_gets_prefix")[0]):
+        run_ids.append(api.call("POST", "/v1/runs", {"files": {"model.yaml": text}})[1]["id"])
+    replies = [
+        api.call("POST", EXCERPT, {"base": run_ids[0]}, headers, "?wait=30", run_id=run_ids[1])[1]
+        for headers in (OUTDATED_HEADERS, {"User-Agent": USER_AGENT})
+    ]
+    assert [reply["code"] for reply in replies] == ["outdated_client", "invalid_base"]
 
 
 def test_client_that_ignores_rollouts_gets_the_regression(cluster):

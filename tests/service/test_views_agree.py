@@ -69,6 +69,23 @@ def test_page_with_another_base_does_not_pass_a_policy(service, page):
     expect(page.locator("#title")).to_contain_text("1 regression")
 
 
+def test_excerpt_of_an_earlier_client_fails_until_the_policy_is_met(service):
+    company, api = Company(service), Api(service.server.url, service.tokens["mail"])
+    text = MODELS["mail"] + MEMBER.format("requires: {race_freedom: false}")
+    run_id = company.run_in_repository("submit", "mail", text, "--no-wait").stdout.strip()
+    assert company.run_command("mail", "report", run_id).returncode == 3
+    body = {"base": api.call("GET", "/v1/runs/{run_id}", run_id=run_id)[1]["base"]}
+
+    def has_regression():
+        path, headers = "/v1/runs/{run_id}/excerpt", {"User-Agent": "retrycheck"}
+        excerpt = api.call("POST", path, body, headers, query="?wait=30", run_id=run_id)[1]
+        return any("outdated-client" in each["id"] for each in excerpt["report"]["obligations"])
+
+    assert has_regression()
+    assert company.run_command("team-lead", "approve", run_id).returncode == 0
+    assert not has_regression()
+
+
 def test_links_of_the_status_page_lead_to_the_accepted_finding_and_name_what_is_pending(
     service, page
 ):

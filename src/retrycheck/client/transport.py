@@ -16,6 +16,9 @@ if TYPE_CHECKING:
     from retrycheck.client.protocol import ErrorReply
 
 DEFAULT_RETRY_SECONDS = 300.0
+# Raise the number in each release that changes the gate. A server then repeats the comparisons of
+# the other releases' clients.
+USER_AGENT = "retrycheck/3"
 # The URL of the server that replies, and those of the others, separated by commas.
 SERVERS_HEADER = "Retrycheck-Servers"
 
@@ -107,7 +110,7 @@ class Transport:
         self._headers = {
             "Authorization": f"Bearer {token}",
             "Content-Type": "application/json",
-            "User-Agent": "retrycheck/2",
+            "User-Agent": USER_AGENT,
         }
         self.deadline = ReportDeadline()
         self._retry_seconds = retry_seconds

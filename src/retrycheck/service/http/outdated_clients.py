@@ -5,9 +5,7 @@ compares the reports too, and adds an obligation for its result: a new unknown o
 and a removed one for a weakening, which `--allow-weakened` excuses. No stored report changes.
 """
 
-import asyncio
 from bisect import insort
-from collections.abc import Mapping, Sequence
 from http import HTTPStatus
 
 import msgspec
@@ -15,70 +13,59 @@ import zstandard
 from aiohttp import hdrs, web
 
 from retrycheck.client.compression import decompress_frames
-from retrycheck.report.comparison.compare import compare_reports
-from retrycheck.report.reading import InvalidReportError, LazyReport, decode_obligation_id
-from retrycheck.schema.changes import WEAKENING_KINDS, Change
+from retrycheck.client.protocol import ComparisonReply, RunStatus
+from retrycheck.client.transport import USER_AGENT
+from retrycheck.report.reading import LazyReport, decode_obligation_id
+from retrycheck.schema.changes import WEAKENING_KINDS, Change, Comparison
 from retrycheck.schema.options import is_selected
-from retrycheck.schema.pending import PendingNames
 from retrycheck.schema.report import ObligationReport
 from retrycheck.schema.requirements import Bounds, Requirement
-from retrycheck.service.errors import InvalidRequestError, RequestError
-from retrycheck.service.report_cache import Page, decompress_report
+from retrycheck.service.errors import RequestError
 
-# A comparison holds two uncompressed reports.
-_CONCURRENT_COMPARISON_COUNT = 2
 _ID_PREFIX = "retrycheck.outdated-client/upgrade-to-see-all-"
 
 
+class _ComparisonOutput(msgspec.Struct):
+    comparison: Comparison
+
+
 def is_outdated_client(request: web.Request) -> bool:
-    """The first clients send no `User-Agent`, and accept only Zstandard.
-
-    Those without a version in it ignore `rollout`, `once_per`, flows and the sets of blockers.
-    """
+    """The first clients send no `User-Agent`, and accept only Zstandard."""
     agent, encoding = map(request.headers.get, (hdrs.USER_AGENT, hdrs.ACCEPT_ENCODING))
-    return agent == "retrycheck" or (agent is None and encoding == "zstd")
+    if agent is None:
+        return encoding == "zstd"
+    return agent.partition("/")[0] == "retrycheck" and agent != USER_AGENT
 
 
-class OutdatedClientGate:
-    def __init__(self) -> None:
-        self._comparison_slots = asyncio.Semaphore(_CONCURRENT_COMPARISON_COUNT)
-
-    async def add_regressions(
-        self,
-        frames: list[bytes],
-        pages: Sequence[Page],
-        base_pages: Sequence[Page],
-        pending_components: Mapping[str, PendingNames | None],
-    ) -> list[bytes]:
-        """Return the excerpt `frames`, unchanged if the reports have no regression."""
-        async with self._comparison_slots:
-            return await asyncio.to_thread(
-                _add_regressions, frames, pages, base_pages, pending_components
-            )
+def refuse_invalid_base(request: web.Request, base: RunStatus) -> None:
+    """After the code `invalid_base`, the first clients pass any weakening."""
+    is_first_client = hdrs.USER_AGENT not in request.headers and is_outdated_client(request)
+    if is_first_client and base.state == "invalid":
+        message = f"the base {base.id} is invalid, and this client cannot judge that: upgrade it"
+        raise RequestError(HTTPStatus.UNPROCESSABLE_ENTITY, "outdated_client", message)
 
 
-def _add_regressions(
-    frames: list[bytes],
-    pages: Sequence[Page],
-    base_pages: Sequence[Page],
-    pending_components: Mapping[str, PendingNames | None],
-) -> list[bytes]:
-    try:
-        report, base = (LazyReport(decompress_report(each)) for each in (pages, base_pages))
-        changes = compare_reports(base, report, pending_components=pending_components).changes
-    except InvalidReportError as error:
-        raise InvalidRequestError(f"cannot compare with the base: {error}") from error
+def add_regressions(frames: list[bytes], rendered_reply: bytes, has_policy: bool) -> list[bytes]:
+    """Return the excerpt `frames`, unchanged if `rendered_reply` has no regression.
+
+    That is a compressed `ComparisonReply` in the format `json`. No option excuses the weakenings
+    of a run that `has_policy`.
+    """
+    reply = msgspec.json.decode(decompress_frames(rendered_reply), type=ComparisonReply)
+    changes = msgspec.json.decode(reply.output, type=_ComparisonOutput).comparison.changes
     failures = [c for c in changes if c.is_regression or c.kind == "incomplete"]
     if not failures:
         return frames
+    excusable_kinds = () if has_policy else WEAKENING_KINDS
     excerpt = _decode_members(decompress_frames(b"".join(frames)))
-    if regressions := [c for c in failures if c.kind not in WEAKENING_KINDS]:
+    if regressions := [c for c in failures if c.kind not in excusable_kinds]:
         obligation = _create_obligation("regressions", regressions[0])
         excerpt["report"] = _insert_obligation(excerpt["report"], obligation)
-    if weakenings := [c for c in failures if c.kind in WEAKENING_KINDS]:
+    if weakenings := [c for c in failures if c.kind in excusable_kinds]:
         obligation = _create_obligation("weakenings", weakenings[0])
         # The client ignores a removed obligation that `--select` does not match.
-        if not (regressions or is_selected(obligation.id, report.header.options.select)):
+        select = LazyReport(excerpt["report"]).header.options.select
+        if not (regressions or is_selected(obligation.id, select)):
             status = HTTPStatus.UNPROCESSABLE_ENTITY
             raise RequestError(status, "outdated_client", obligation.reason)
         excerpt["base"] = _insert_obligation(excerpt["base"], obligation)
