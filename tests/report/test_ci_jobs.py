@@ -289,7 +289,8 @@ def test_gitlab_label_approves_only_its_commit(repository, jobs):
 
 
 @pytest.mark.parametrize("script", BASE_SCRIPTS.values(), ids=BASE_SCRIPTS)
-def test_base_has_the_models_of_its_submodules(repository, cluster, tmp_path, script):
+@pytest.mark.parametrize("update", ["checkout", "none"])
+def test_base_has_the_models_of_its_submodules(repository, cluster, tmp_path, script, update):
     variables = {"GIT_ALLOW_PROTOCOL": "file"}
     shared = Repository(tmp_path / "shared", cluster)
     shared.commit_model(create_model("proven", "proven"))
@@ -300,7 +301,9 @@ def test_base_has_the_models_of_its_submodules(repository, cluster, tmp_path, sc
     repository.run_script(f"git submodule add {library.path} vendor", **variables)
     library.path.rename(tmp_path / "deleted")
     for command in (
-        f"git submodule add {shared.path} models/shared && git -C models/shared checkout HEAD^",
+        f"git submodule add {shared.path} models/shared && git -C models/shared checkout HEAD^"
+        f" && git config -f .gitmodules submodule.models/shared.update {update}"
+        " && git add .gitmodules",
         "git -C models/shared checkout -",
     ):
         assert repository.run_script(f"{command} && {commit}", **variables).returncode == 0

@@ -61,7 +61,7 @@ those of the whole report. With `base`, each omitted service is equal in the two
 comparison of the excerpts finds every change.
 
 Send a `User-Agent` of your own. A request with `base` is taken for one of an earlier client if it
-has the `User-Agent` of another release of `retrycheck`, or none and exactly `Accept-Encoding: zstd`.
+has the `User-Agent` of another release of retrycheck, or none and exactly `Accept-Encoding: zstd`.
 Those clients miss some regressions, so the server then compares the reports too. For a regression
 it adds an unknown obligation of `retrycheck.outdated-client` to the excerpt, and for a weakening
 without a policy to that of the base. If `select` would hide it, the reply is 422, as it is for an
