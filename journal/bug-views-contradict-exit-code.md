@@ -9,4 +9,5 @@
   With an invalid base, JUnit, SARIF and JSON had no failure beside exit code 3, as an independent test of the gate found: they now have an item for it. A violated `final_state` of a table names the table's line.
   In JSON, that item is in `comparison`, with each failing obligation as new: a member of its own left the documented `jq` filter without output.
   The served page did not know that the base was invalid, and dropped the policy for another base, so it showed no regression where the command exited with 3.
+  Text and SARIF gave a step of the old release the base's line in the edit's file, and now say that it is in the base.
 - **Tests.** tests/service/test_views_agree.py, and tests/report/test_web_details.py, in Chromium.

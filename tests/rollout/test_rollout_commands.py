@@ -126,6 +126,12 @@ def test_trace_has_the_release_and_the_own_line_of_each_attempt():
     ]
 
 
+def test_step_of_the_old_release_has_no_position_in_the_edit():
+    assert "those of the old release are in the base" in check_case(CHANGED_KEY).stdout
+    output = check_case(CHANGED_KEY, "--format=sarif").stdout
+    assert ("(base.yaml:15 in the base)" in output, '"uri":"base.yaml"' in output) == (True, False)
+
+
 def test_web_report_shows_the_trace_and_the_advice(tmp_path):
     assert check_case(CHANGED_KEY, "--output", tmp_path / "report.html").returncode == 1
     with launch_browser() as browser:

@@ -10,12 +10,9 @@ from retrycheck.model.loader import LoadedModel
 from retrycheck.rollout.lowering import LoweredOperation
 from retrycheck.rollout.merging import IS_NEW, WRITE_PREFIX
 from retrycheck.rollout.operations import BASE_SUFFIX
-from retrycheck.schema.goals import StepReference
+from retrycheck.schema.goals import OLD_RELEASE_SUFFIX, StepReference
 from retrycheck.schema.locations import Location
 from retrycheck.schema.traces import Event, Segment
-
-# Follows the operation of a step that an attempt of the old release runs.
-OLD_RELEASE_SUFFIX = "/base"
 
 _SELECTION = re.compile(r"(?:^|; )`expired\(\)` is (true|false)")
 _BRANCH = re.compile(r"(^|; )`([^`]*)` is (true|false)")

@@ -7,6 +7,9 @@ from retrycheck.schema.values import Record, Scalar
 
 Property = RequirementName | Literal["absorbs_duplicates", "keeps_identity"]
 
+# Follows the operation of a step that an attempt of the old release runs.
+OLD_RELEASE_SUFFIX = "/base"
+
 
 class StepReference(Record, frozen=True, order=True):
     """The step at `index` of `operation`, which is `<service>.<operation>`."""

@@ -9,6 +9,7 @@ import msgspec
 from retrycheck.model.escaping import escape_controls
 from retrycheck.report.diagnostics import ModelErrors
 from retrycheck.report.formats.wording import (
+    is_in_base,
     iter_notes,
     iter_report_notes,
     list_root_cause_lines,
@@ -131,11 +132,14 @@ def _create_code_flow(view: ReportView, item: Item, segment: Segment) -> _Object
     """Return one thread, because viewers do not interleave the steps of several."""
     steps = [(event.step, _describe_event(event)) for event in segment.events]
     steps.append((segment.violation.step, f"violation: {segment.violation.text}"))
-    locations = [
-        _create_location(view.settings, locate_step(item, step) or item.location)
-        | {"message": _create_message(text)}
-        for step, text in steps
-    ]
+    locations = []
+    for step, text in steps:
+        location, suffix = locate_step(item, step) or item.location, ""
+        if is_in_base(step):
+            # A viewer has only the files of the edit.
+            location, suffix = item.location, f" ({location.file}:{location.line} in the base)"
+        message = _create_message(text + suffix)
+        locations.append(_create_location(view.settings, location) | {"message": message})
     return {
         "message": _create_message(*segment.inputs, *segment.initial_rows),
         "threadFlows": [{"locations": [{"location": location} for location in locations]}],

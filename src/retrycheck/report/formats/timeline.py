@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from retrycheck.report.formats.terminal import Terminal, measure_text, wrap_text
-from retrycheck.report.formats.wording import iter_scenario_notes, locate_step
+from retrycheck.report.formats.wording import is_in_base, iter_scenario_notes, locate_step
 from retrycheck.report.items import Item
 from retrycheck.report.view import ReportView
 from retrycheck.schema.traces import Event, Segment
@@ -19,6 +19,8 @@ def iter_timeline_lines(
 ) -> Iterator[str]:
     for note in iter_scenario_notes(segment):
         yield from terminal.wrap_paragraph(f"{_INDENT}{note.label}: ", note.text)
+    if any(is_in_base(event.step) for event in segment.events):
+        yield f"{_INDENT}lines: those of the old release are in the base"
     positions = _format_positions(item, segment)
     yield ""
     if any(event.operation for event in segment.events):
@@ -33,6 +35,8 @@ def iter_timeline_lines(
     location = locate_step(item, segment.violation.step)
     sources = map(view.settings.format_location, (location, *location.uses) if location else ())
     suffix = f" ({', used at '.join(sources)})" if location else ""
+    if location and is_in_base(segment.violation.step):
+        suffix = f" ({location.file}:{location.line} in the base)"
     text = segment.violation.text + suffix
     yield from terminal.wrap_paragraph(f"{_INDENT}violation: ", text, item.label)
 

@@ -16,7 +16,7 @@ from retrycheck.report.view import ReportView
 from retrycheck.schema.changes import Change, FactChange
 from retrycheck.schema.facts import Fact, format_fact_path
 from retrycheck.schema.findings import BlockerReport, FindingReport, MissingFact, RootCause
-from retrycheck.schema.goals import StepReference
+from retrycheck.schema.goals import OLD_RELEASE_SUFFIX, StepReference
 from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport
@@ -206,6 +206,10 @@ def locate_step(item: Item, step: StepReference | None) -> Location | None:
     if step is None or item.obligation is None:
         return None
     return item.obligation.step_locations.get(f"{step.operation}#{step.index}")
+
+
+def is_in_base(step: StepReference | None) -> bool:
+    return step is not None and step.operation.endswith(OLD_RELEASE_SUFFIX)
 
 
 def _describe_method(view: ReportView, obligation: ObligationReport) -> str:
