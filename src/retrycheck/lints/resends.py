@@ -101,6 +101,7 @@ from retrycheck.lints.version_guards import is_column, is_increment, list_guards
 from retrycheck.model.expressions import Binary, BindingMember, Constant
 from retrycheck.model.steps import (
     Call,
+    If,
     Insert,
     Publish,
     Read,
@@ -174,7 +175,9 @@ class _Resends:
             each
             for each, footprint in footprints.items()
             if step.table in footprint.accessed_tables
-            if each != name or self._profile.service.operations[name].poll
+            if each != name
+            or self._profile.service.operations[name].poll
+            or step.table in self._get_timed_tables(name)
             if any(map(pattern.overlaps, footprint.accessed_rows))
         ]
         timed = {each for each in names if step.table in self._get_timed_tables(each)}
@@ -465,15 +468,13 @@ def _are_shared_by_copies(first: StepInstance, second: StepInstance, table: str)
     """Tell whether a selector has copied one operation for these sends, and each copy has both.
 
     They are then sends of two inputs of one job, which this lint never compares. A copy with a
-    statement of its own on `table` is another job, which can resend by a shared step. So is each
+    statement or a test of its own on `table` is another job, which can resend by a shared step. So is each
     type of declared `messages`, and each copy of a callee for a subscriber that forwards.
     """
     one, other = first.attempt, second.attempt
     if one.name == other.name or remove_type_suffixes(one.name) != remove_type_suffixes(other.name):
         return False
-    own, others = (
-        {s.index for s in a.flow.steps if get_step_target(s) == table} for a in (one, other)
-    )
+    own, others = (_describe_row_tests(each.flow, table) for each in (one, other))
     if own != others or is_forwarded(one.name) or is_forwarded(other.name):
         return False
     topic = one.operation.topic
@@ -484,6 +485,20 @@ def _are_shared_by_copies(first: StepInstance, second: StepInstance, table: str)
         get_step_target(attempt.flow.steps[step.index]) == get_step_target(step)
         for attempt, step in pairs
     )
+
+
+def _describe_row_tests(flow: DataFlow, table: str) -> dict[int, object]:
+    """Return the `where` of each statement on `table`, and the condition of each `if` on one."""
+    statements = [step for step in flow.steps if get_step_target(step) == table]
+    branches = (s for s in flow.steps if isinstance(s, If))
+    return {step.index: getattr(step, "where", None) for step in statements} | {
+        branch.index: branch.condition
+        for branch in branches
+        if any(
+            flow.steps[use.step_index] in statements
+            for use in flow.collect_uses([branch.condition])
+        )
+    }
 
 
 def _can_repeat(first: StepInstance, second: StepInstance) -> bool:
