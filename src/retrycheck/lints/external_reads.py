@@ -1,81 +1,145 @@
 """Calls that act on what an external answered, while another input acts on the same answer."""
 
-from collections.abc import Iterator
+import itertools
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import AccessAnalysis, collect_sources, locate_lock
 from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.footprints import is_send
+from retrycheck.lints.attempts import Attempt, StepInstance, iter_reached_sites, iter_traced_fields
+from retrycheck.lints.relays import get_outcomes
+from retrycheck.lints.required_facts import require_facts
+from retrycheck.lints.work_targets import collect_targets
 from retrycheck.model.expressions import Constant, InputField
-from retrycheck.model.steps import Call, Lookup, get_expressions, get_step_target
+from retrycheck.model.steps import Call, Lookup, Publish, Return, get_expressions, get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.skipped_work import can_do_work
-from retrycheck.slices.edits import mark_step
+from retrycheck.relations.views import derive_relation
+from retrycheck.slices.edits import exclude_dependent_answers
 from retrycheck.slices.values import Hazard
+
+
+class _Query(NamedTuple):
+    """The step `entry` gets what `external` answers to a question with `fields` of the input."""
+
+    entry: Call
+    external: str
+    fields: frozenset[str]
 
 
 def iter_external_reads(
     relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
-    """Yield the calls of externals that act on what a `read_only` call said of the same entity.
+    """Yield the work at externals that rests on an answer which another input can get too.
 
-    The model does not say whether a call changes what another external answers. So a hazard needs
-    a call that names every field of the read, and that cannot refuse an amount.
+    The model does not say whether that work changes the answer, unless it has `dependent_answers`.
     """
-    if len(profile.footprints[name].externals) < 2:
-        return
-    calls = {
-        step.index: (step, relations.externals[step.target])
-        for step in profile.footprints[name].steps
-        if isinstance(step, Call) and not step.calls_operation and not step.bookkeeping
-    }
-    readers = {i for i, (s, e) in calls.items() if e.idempotency == "read_only" and s.binding}
-    if not readers:
-        return
-    operation, flow = profile.service.operations[name], profile.get_data_flow(name)
-    analysis = AccessAnalysis(operation, flow, profile.service.tables, {})
-    for work, external in calls.values():
-        is_overwrite = external.idempotency == "overwrite"
-        can_refuse = len(external.outcomes) > 1
-        if external.idempotency == "read_only" or (can_refuse and is_overwrite):
+    identity = profile.service.operations[name].input.identity
+    queries = [q for q in _iter_queries(relations, profile, name) if not q.fields >= {*identity}]
+    flow = profile.get_data_flow(name)
+    for query, work in itertools.product(queries, flow.steps):
+        if not (isinstance(work, Call | Publish) and can_do_work(work, relations.externals)):
             continue
-        is_keyed = can_refuse and external.idempotency == "by_key" and _has_input_key(flow, work)
-        sent = collect_sources(flow, work.values.values())
-        uses = collect_sources(flow, flow.list_conditions(work)) | {
-            use for use in sent if use[0] in readers and (is_overwrite or calls[use[0]][0].key)
-        }
-        for use in sorted(use for use in uses if use[0] in readers):
-            reader, source = calls[use.step_index]
-            fields = flow.collect_fields(get_expressions(reader))
-            named = flow.collect_fields(work.key if is_overwrite else get_expressions(work))
-            if (
-                (use.member != "outcome" or len(source.outcomes) > 1)
-                and fields
-                and fields <= named
-                and not fields >= set(operation.input.identity)
-                and not (
-                    is_keyed
-                    and flow.collect_fields(work.key) <= fields
-                    and len(_collect_first_calls(relations, profile, reader.target)) == 1
+        if not _uses_answer(relations, flow, query, work) or _is_safe(relations, name, query, work):
+            continue
+        target = get_step_target(work)
+        remedy = f"Hold a `session` lock from the query to that step, or let {target} refuse it."
+        if isinstance(work, Call) and _can_refuse(relations, work):
+            remedy = (
+                "Hold a `session` lock from the query to the call, or send every call on that "
+                "answer to one external, with the queried fields as its `key`."
+            )
+        subject = f" for the same {', '.join(sorted(query.fields))}" * bool(query.fields)
+        reason = (
+            f"Its step on {target} depends on what {query.external} answered{subject}, and another "
+            f"input can act on that answer too. {remedy}"
+        )
+        path = ("externals", query.external, "dependent_answers")
+        hazard = Hazard(name, "repeats_test", target, reason)
+        edit = exclude_dependent_answers(query.external)
+        yield require_facts(relations, hazard, {path: "excluded"}).advise_edit(edit)
+
+
+def _iter_queries(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[_Query]:
+    for step in profile.footprints[name].steps:
+        if not (isinstance(step, Call) and step.binding) or step.bookkeeping:
+            continue
+        flow = profile.get_data_flow(name)
+        if not step.calls_operation:
+            if relations.externals[step.target].idempotency == "read_only":
+                yield _Query(
+                    step, step.target, frozenset(flow.collect_fields(get_expressions(step)))
                 )
-                and not (can_refuse and _has_amount(analysis, work))
-                and not any(
-                    locate_lock(lock, tuple(map(InputField, fields)))
-                    for lock in analysis.collect_locks(reader, work)
-                )
-            ):
-                remedy = (
-                    "send every call on that answer to one external, with those fields as its `key`"
-                    if can_refuse
-                    else f"declare the outcome with which {work.target} refuses an amount"
-                )
-                reason = (
-                    f"Its call of {work.target} depends on what {reader.target} answered for the "
-                    f"same {', '.join(sorted(fields))}, and another input can act on that answer "
-                    f"too. Hold a `session` lock from the read to the call, or {remedy}."
-                )
-                condition = f"{work.target} repeats the test, or cannot change the answer"
-                edit = mark_step(name, reader, condition)
-                yield Hazard(name, "repeats_test", work.target, reason).advise_edit(edit)
+            continue
+        for external, fields in _list_returned_queries(relations, step.target)[None]:
+            values = (step.values[field] for field in fields if field in step.values)
+            yield _Query(step, external, frozenset(flow.collect_fields(values)))
+
+
+@derive_relation()
+def _list_returned_queries(
+    relations: Relations, name: str
+) -> Mapping[None, list[tuple[str, tuple[str, ...]]]]:
+    """Return each `read_only` external that decides the result of `name`, and the sent fields."""
+
+    def decides_result(site: StepInstance) -> bool:
+        flow = site.attempt.flow
+        returns = (step for step in flow.steps if isinstance(step, Return))
+        is_call = isinstance(site.step, Call) and not site.step.bookkeeping
+        return is_call and any(flow.depends_on(step, site.step) for step in returns)
+
+    queries = []
+    for site in iter_reached_sites(Attempt(relations, name).list_sites(), decides_result):
+        call = site.step
+        if not isinstance(call, Call) or call.calls_operation or not decides_result(site):
+            continue
+        if relations.externals[call.target].idempotency == "read_only":
+            fields = iter_traced_fields(site.resolve_values(get_expressions(call)))
+            queries.append((call.target, tuple(field.name for field in fields)))
+    return {None: queries}
+
+
+def _uses_answer(relations: Relations, flow: DataFlow, query: _Query, work: Call | Publish) -> bool:
+    """A provider that can refuse is taken to test an answer that it gets, unless that has a key."""
+    entry, uses = query.entry, collect_sources(flow, flow.list_conditions(work))
+    if entry.key or not (isinstance(work, Call) and _can_refuse(relations, work)):
+        uses = uses | collect_sources(flow, get_expressions(work))
+    has_outcomes = len(get_outcomes(relations, entry)) > 1
+    return any(
+        use.step_index == entry.index and (use.member != "outcome" or has_outcomes) for use in uses
+    )
+
+
+def _can_refuse(relations: Relations, call: Call) -> bool:
+    return not call.calls_operation and len(relations.externals[call.target].outcomes) > 1
+
+
+def _is_safe(relations: Relations, name: str, query: _Query, work: Call | Publish) -> bool:
+    """Tell whether `work` reaches no external, holds a lock, or can be refused."""
+    attempt = Attempt(relations, name)
+    flow, profile = attempt.flow, attempt.profile
+    if is_send(work):
+        targets = collect_targets(StepInstance(attempt, work), is_relayed=False)
+        if all(service for service, _ in targets):
+            return True
+    if isinstance(work, Publish):
+        return False
+    analysis = AccessAnalysis(attempt.operation, flow, profile.service.tables, {})
+    key = tuple(map(InputField, query.fields))
+    if any(locate_lock(lock, key) for lock in analysis.collect_locks(query.entry, work)):
+        return True
+    if not _can_refuse(relations, work):
+        return False
+    idempotency = relations.externals[work.target].idempotency
+    is_keyed = (
+        idempotency == "by_key"
+        and _has_input_key(flow, work)
+        and flow.collect_fields(work.key) <= query.fields
+        and len(_collect_first_calls(relations, profile, query.entry.target)) == 1
+    )
+    return idempotency == "overwrite" or is_keyed or _has_amount(analysis, work)
 
 
 def _collect_first_calls(

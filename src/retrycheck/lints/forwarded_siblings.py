@@ -89,6 +89,8 @@ def _iter_shared_marks(
         # The steps of one subscriber order its callees, or choose among them.
         if get_origin(peer) == get_origin(name) or not (is_forwarded(name) or is_forwarded(peer)):
             continue
+        if _is_same_request(profile, name, peer):
+            continue
         tables = set(_iter_shared_targets(profile, flow, profile.get_data_flow(peer)))
         for work in (step for step in flow.steps if can_do_work(step, relations.externals)):
             for table in sorted(each for each in tables if is_guarded_by(flow, work, each)):
@@ -99,6 +101,12 @@ def _iter_shared_marks(
                     "handler a row of its own, or let one of the two send the input of the other."
                 )
                 yield Hazard(name, "owns_marks", target, reason)
+
+
+def _is_same_request(profile: ServiceProfile, name: str, peer: str) -> bool:
+    """Equal copies of one callee get one input twice, which its `idempotency` covers."""
+    own, other = (profile.service.operations[each].steps for each in (name, peer))
+    return remove_type_suffixes(name) == remove_type_suffixes(peer) and own == other
 
 
 def _iter_shared_targets(profile: ServiceProfile, flow: DataFlow, peer: DataFlow) -> Iterator[str]:

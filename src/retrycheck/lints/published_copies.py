@@ -320,6 +320,12 @@ def _find_origin(relations: Relations, first: _TopicField) -> Mapping[None, _Ori
     return {None: next(origins, ())}
 
 
+def holds_stored_value(relations: Relations, topic: str, entity: Iterable[str], field: str) -> bool:
+    """Tell whether a publisher stores `field` of its message in the row that `entity` names."""
+    key = tuple(map(InputField, entity))
+    return bool(_find_origin(relations, _TopicField(topic, key, field))[None])
+
+
 def _check_copy_order(
     relations: Relations,
     operation: Operation,

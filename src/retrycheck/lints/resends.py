@@ -468,8 +468,8 @@ def _are_shared_by_copies(first: StepInstance, second: StepInstance, table: str)
     """Tell whether a selector has copied one operation for these sends, and each copy has both.
 
     They are then sends of two inputs of one job, which this lint never compares. A copy with a
-    statement or a test of its own on `table` is another job, which can resend by a shared step. So is each
-    type of declared `messages`, and each copy of a callee for a subscriber that forwards.
+    statement or a test of its own on `table` is another job, which can resend by a shared step. So
+    is each type of declared `messages`, and each copy of a callee for a subscriber that forwards.
     """
     one, other = first.attempt, second.attempt
     if one.name == other.name or remove_type_suffixes(one.name) != remove_type_suffixes(other.name):

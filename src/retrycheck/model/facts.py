@@ -257,6 +257,12 @@ _DEFINITIONS = (
         "late_calls",
         "Whether a call can be applied after its attempt timed out or crashed.",
     ),
+    _define_possibility(
+        "externals",
+        "dependent_answers",
+        "Whether the work of one input can change what a `read_only` external answers to another.",
+        (),
+    ),
 )
 # By section and attribute.
 FACTS = {(definition.section, definition.attribute): definition for definition in _DEFINITIONS}

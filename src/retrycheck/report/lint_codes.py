@@ -250,15 +250,16 @@ LINT_TEXTS = {
     ),
     "external-read": LintText(
         ("race_freedom",),
-        "A call depends on the answer of a `read_only` external about the same entity, and two "
-        "inputs can act on one answer.",
+        "Work at an external rests on the answer of a `read_only` external, and two inputs can act "
+        "on one answer. The query and the work can each be in another operation.",
         "Two requests both hear that an invoice is unpaid. One pays it by card, and the other by "
-        "bank.",
+        "bank. Or both book the slot that was reported as free.",
         "Hold a `session` lock from the query to the call, or declare the outcome with which the "
-        "provider refuses the amount. If the call cannot change the answer, mark the query "
-        "`bookkeeping`.",
-        "The query has the whole identity. Or the call has several outcomes, and overwrites, sends "
-        "an `int` field, or is the only call on that answer and `by_key` under the queried fields.",
+        "provider refuses it. If no work changes the answer, as for a rate or a fraud check, "
+        "declare `dependent_answers: excluded` for the queried external.",
+        "The query has the whole identity, or is `bookkeeping`. Or the call has several outcomes, "
+        "and only sends the answer, overwrites, sends an `int` field, or is the only call on that "
+        "answer and `by_key` under the queried fields.",
     ),
     "fallback": LintText(
         ("idempotency",),
@@ -685,7 +686,9 @@ LINT_TEXTS = {
         "Two changes of an address reach a mailing provider in the wrong order.",
         "Declare the external `overwrite`, and compare a version before the call. If each call is "
         "an effect of its own, `accept` the finding.",
-        "The messages of one entity run in order, or the subscriber has `early_inputs: excluded`.",
+        "The messages of one entity run in order, or the subscriber has `early_inputs: excluded`. "
+        "Or the call sends an amount or the identity, and no publisher stores a sent value in the "
+        "entity's row.",
     ),
     "separate-counters": LintText(
         (),

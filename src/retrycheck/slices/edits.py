@@ -34,3 +34,11 @@ def declare_unique_results(name: str, external: External, members: Sequence[str]
 def exclude_early_inputs(operation: str, condition: str) -> Edit:
     text = f"If {condition}, declare `early_inputs: excluded`."
     return Edit(text, ("runtime", "operations", operation, "early_inputs"), "excluded", True)
+
+
+def exclude_dependent_answers(external: str) -> Edit:
+    text = (
+        f"If no work in the model changes what {external} answers to another input, declare "
+        "`dependent_answers: excluded` for it."
+    )
+    return Edit(text, ("runtime", "externals", external, "dependent_answers"), "excluded", True)

@@ -4,10 +4,12 @@ The external may apply each call for itself, or keep the latest value. The steps
 """
 
 from collections.abc import Iterator
+from itertools import combinations
 
 from retrycheck.analysis.amounts import has_amount
 from retrycheck.lints.delivery_order import check_delivery_order
 from retrycheck.lints.overtaken_messages import check_early_inputs
+from retrycheck.lints.published_copies import holds_stored_value
 from retrycheck.lints.questions.sites import is_applied_call
 from retrycheck.model.expressions import InputField
 from retrycheck.model.steps import Call, TableStatement
@@ -33,9 +35,18 @@ def iter_sent_settings(
             and not flow.collect_fields(step.key).issuperset(message.identity)
             for step in flow.list_dependencies(call)
         )
-        is_amount = has_amount(operation, profile.service.tables, flow, call)
-        names_entity = not sent.isdisjoint(message.identity)
-        if len(fields) < 2 or is_ordered or is_guarded or is_amount or names_entity:
+        if len(fields) < 2 or is_ordered or is_guarded:
+            continue
+        names_entity = any(
+            field in sent and not message.fields[field].is_message_identifier
+            for field in message.identity
+        )
+        # Such a call is taken for a payment or a new entity, unless the value is a row's state.
+        if (names_entity or has_amount(operation, profile.service.tables, flow, call)) and not any(
+            holds_stored_value(relations, operation.topic, entity, field)
+            for field in fields
+            for entity in _iter_entities(fields, field)
+        ):
             continue
         reason = (
             f"It sends {', '.join(fields)} to {call.target}, and two messages can arrive in either "
@@ -46,3 +57,10 @@ def iter_sent_settings(
         hazard = Hazard(name, "orders_writes", call.target, reason)
         ordered = check_delivery_order(relations, operation, tuple(map(InputField, fields)), hazard)
         yield check_early_inputs(relations, name, ordered)
+
+
+def _iter_entities(fields: list[str], value: str) -> Iterator[tuple[str, ...]]:
+    """Yield the others of `fields` that can name the row of `value`: one, two or all."""
+    others = [field for field in fields if field != value]
+    for count in sorted({1, 2, len(others)}):
+        yield from combinations(others, count)

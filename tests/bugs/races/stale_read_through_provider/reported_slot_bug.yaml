@@ -1,0 +1,14 @@
+# Two orders book the one slot that was reported as free.
+# expect shop.book/race_freedom: unknown
+externals:
+  slots: {idempotency: read_only, outcomes: [free, full]}
+  carrier: {idempotency: by_key, once_per: step}
+services:
+  shop:
+    operations:
+      book:
+        request: {fields: {order_id: string, depot: string}, identity: order_id}
+        steps:
+          - {call: slots, values: {depot: input.depot}, as: answer}
+          - {if: answer.outcome == full, then: {fail: full}}
+          - {call: carrier, key: input.order_id, values: {slot: answer.slot}}
