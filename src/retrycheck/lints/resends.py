@@ -98,7 +98,7 @@ from retrycheck.lints.successors import (
     list_callers,
 )
 from retrycheck.lints.version_guards import is_column, is_increment, list_guards
-from retrycheck.model.expressions import Binary, BindingMember, Constant
+from retrycheck.model.expressions import Binary, BindingMember, Constant, RowColumn
 from retrycheck.model.steps import (
     Call,
     If,
@@ -219,6 +219,7 @@ class _Resends:
             return []
         if any(operations[each].poll for each in names):
             return names
+        columns = _collect_used_columns(self._profile.get_data_flow(name), write)
         return [
             each
             for each in names
@@ -227,7 +228,8 @@ class _Resends:
             or any(
                 not have_different_literals(first.values, second.values)
                 for second in self._list_row_sends(each, write.table)
-                if _tests_write(self._profile.get_data_flow(each), second, write)
+                if isinstance(write, Insert)
+                or _tests_columns(self._profile.get_data_flow(each), second, columns)
                 for first in firsts
             )
         ]
@@ -436,12 +438,16 @@ def _list_row_sends(profile: ServiceProfile, name: str, table: str) -> list[Publ
     ]
 
 
-def _tests_write(flow: DataFlow, send: Publish | Call, write: Write) -> bool:
-    """Tell whether `write` inserts the row that `send` needs, or assigns a column that it tests."""
+def _collect_used_columns(flow: DataFlow, write: Write) -> set[str]:
+    """A column that `write` only tests can admit a second send, as `write` leaves it unchanged."""
+    nodes = list(flow.iter_nodes(list_guards(flow, write)))
+    members = (node.member for node in nodes if isinstance(node, BindingMember))
+    return {*get_assignments(write), *members, *(n.name for n in nodes if isinstance(n, RowColumn))}
+
+
+def _tests_columns(flow: DataFlow, send: Publish | Call, columns: Set[str]) -> bool:
     nodes = flow.iter_nodes(list_guards(flow, send))
-    return isinstance(write, Insert) or any(
-        is_column(node, column) for node in nodes for column in get_assignments(write)
-    )
+    return any(is_column(node, column) for node in nodes for column in columns)
 
 
 def _needs_row(site: StepInstance, row: Row) -> bool:

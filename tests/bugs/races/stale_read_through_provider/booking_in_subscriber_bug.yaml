@@ -12,8 +12,11 @@ services:
         request: {fields: {order_id: string, depot: string}, identity: order_id}
         steps:
           - {call: slots, values: {depot: input.depot}, as: answer}
-          - {if: answer.outcome == full, then: {fail: full}}
+          - {if: answer.outcome == full, then: {return: full, abandoned: true}}
           - {publish: bookings, values: {order_id: input.order_id}}
   dispatch:
     operations:
       send: {subscribe: bookings, steps: {call: carrier, key: input.order_id}}
+runtime:
+  operations:
+    dispatch.send: {delivery: at_least_once}

@@ -10,7 +10,7 @@ services:
         request: {fields: {order_id: string, depot: string}, identity: order_id}
         steps:
           - {call: gateway.ask, values: {order_id: input.order_id, depot: input.depot}, as: answer}
-          - {if: answer.outcome == full, then: {fail: full}}
+          - {if: answer.outcome == full, then: {return: full, abandoned: true}}
           - {call: carrier, key: input.order_id}
   gateway:
     operations:

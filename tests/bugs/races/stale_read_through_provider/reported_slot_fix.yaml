@@ -2,7 +2,7 @@
 # expect shop.book/race_freedom: proven
 externals:
   slots: {idempotency: read_only, outcomes: [free, full]}
-  carrier: {idempotency: by_key, once_per: step}
+  carrier: {idempotency: by_key, once_per: step, on_mismatch: replay}
 services:
   shop:
     operations:
@@ -10,7 +10,7 @@ services:
         request: {fields: {order_id: string, depot: string}, identity: order_id}
         steps:
           - {call: slots, values: {depot: input.depot}, as: answer}
-          - {if: answer.outcome == full, then: {fail: full}}
+          - {if: answer.outcome == full, then: {return: full, abandoned: true}}
           - {call: carrier, key: input.order_id, values: {slot: answer.slot}}
 runtime:
   externals:
