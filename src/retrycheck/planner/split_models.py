@@ -8,7 +8,7 @@ from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
-from retrycheck.analysis.data_flows import is_marked_as_work
+from retrycheck.analysis.data_flows import get_data_flow, is_marked_as_work
 from retrycheck.analysis.footprints import Channel
 from retrycheck.model.declarations import Message, Model, Operation, Service
 from retrycheck.model.intent import OperationCounts
@@ -86,7 +86,7 @@ def split_model(source: ModelIndex, previous: SplitModel | None) -> SplitModel:
             digest = compute_digest((service.digest, list(used.items()), moved))
             known = old.model.services.get(name)
             if known is None or known.digest != digest:
-                known = _split_service(service, used, moved, digest)
+                known = _split_service(service, used, moved, selectors.get(name, ()), digest)
             services[name] = known
             handlers[name] = {
                 n: o.input for n, o in known.operations.items() if get_message_type(o)
@@ -214,6 +214,7 @@ def _split_service(
     service: Service,
     messages: Mapping[Channel, Message],
     own_topics: Mapping[str, str],
+    receivers: Iterable[Receiver],
     digest: bytes,
 ) -> Service:
     topics, callees = (
@@ -227,6 +228,9 @@ def _split_service(
         name: [_remove_untyped_calls(each, callees) for each in split_operation(o, topics, callees)]
         for name, o in originals.items()
     }
+    for name, _, selector in receivers:
+        if not selector.has_meeting_jobs:
+            handlers[name] = _remove_shared_work(handlers[name])
     operations, counts = {}, {}
     for name, group in handlers.items():
         for handler in group:
@@ -249,6 +253,22 @@ def _split_service(
         counts=counts,
         open_requests=tuple(each.name for name in service.open_requests for each in handlers[name]),
     )
+
+
+def _remove_shared_work(handlers: list[Operation]) -> list[Operation]:
+    """Keep the work of one job alone, and what that depends on. A wide handler has mostly other."""
+    flows = list(map(get_data_flow, handlers))
+    jobs = [frozenset(s.index for s in flow.steps if is_marked_as_work(s)) for flow in flows]
+    counts = Counter(index for job in set(jobs) for index in job)
+    results = []
+    for handler, flow, job in zip(handlers, flows, jobs, strict=True):
+        own = [flow.steps[index] for index in job if counts[index] == 1]
+        kept = {step.index for each in own for step in (each, *flow.list_dependencies(each))}
+        kept.update(index for step in own for index in getattr(step, "compensates", ()))
+        # A step can enclose others, in its handler of an error or a timeout.
+        removed = {i for i in job if kept.isdisjoint(s.index for s in iter_steps((flow.steps[i],)))}
+        results.append(replace(handler, steps=remove_steps(handler.steps, removed)))
+    return results
 
 
 def _remove_untyped_calls(handler: Operation, callees: Container[str]) -> Operation:
