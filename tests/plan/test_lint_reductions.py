@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 
 import pytest
+from msgspec.structs import replace
 
 from retrycheck.graphs import iter_components
 from retrycheck.lints import (
@@ -55,7 +56,8 @@ def find_hazards(model):
     queries = (run_service_queries(derived, profile) for profile in relations.profiles.values())
     hazards = {hazard for each in queries for hazard in merge_hazards(iter_query_hazards(each))}
     assert "is_analyzed" not in {hazard.kind for hazard in hazards}
-    return hazards, relations.identity_collisions
+    # A reduction may omit a further reason for a hazard that it has found.
+    return {replace(each, further_reasons=()) for each in hazards}, relations.identity_collisions
 
 
 def list_all_subscribers(relations, topic):

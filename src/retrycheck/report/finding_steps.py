@@ -152,8 +152,9 @@ class _FindingStepLister:
                     definitions.update(
                         self._iter_definitions(step, finding, tested_tables, cited_indexes)
                     )
-                elif finding.kind == "duplicate-work":
-                    definitions.update(named, map(NamedDigest, self._fact_digests))
+                else:
+                    definitions.update(self._iter_key_facts(), map(NamedDigest, self._fact_digests))
+                    definitions.update(named if finding.kind == "duplicate-work" else ())
                 steps[location] = FindingStep(
                     NO_LOCATION,
                     tuple(sorted(digests)),

@@ -95,6 +95,14 @@ def _summarize_operation(
         non_null_columns=tuple(sorted(columns - profile.null_tested_columns)),
         merging_key=_get_merging_key(operation, steps.summary),
         opted_out_steps=list_opted_out_steps(plan, operation, locations),
+        further_hazards=tuple(
+            sorted(
+                hazard.kind
+                for hazard in plan.context.hazards
+                if hazard.operation == operation.name
+                for _ in hazard.further_reasons
+            )
+        ),
         unreachable_steps=list_unreachable_steps(
             plan, operation.name, unreachable_indexes, locations
         ),

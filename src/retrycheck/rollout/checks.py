@@ -28,7 +28,7 @@ from retrycheck.rollout.releases import pair_releases
 from retrycheck.rollout.switched_sources import iter_switched_sources
 from retrycheck.rollout.traces import TraceWriter
 from retrycheck.rollout.undeclared_calls import FurtherCall, iter_further_calls
-from retrycheck.rollout.unreached_work import iter_unreached_work
+from retrycheck.rollout.unreached_work import iter_activated_steps, iter_unreached_work
 from retrycheck.rollout.unread_dead_letters import iter_unread_dead_letters
 from retrycheck.rollout.unused_queries import iter_unused_queries
 from retrycheck.rollout.work.comparison import iter_work_losses
@@ -118,6 +118,13 @@ class RolloutCheck:
             locations = loaded.locations[name]
             location = locations.operation if index is None else locations.steps[index]
             yield ModelWeakening(name, reason, location, repair_targets, target)
+        for sender, field, receiver, target in iter_activated_steps(self._releases):
+            reason = (
+                f"its value of `{field}` now leads to another step of {receiver} on {target}, "
+                "whose known finding would hide a second one"
+            )
+            location = self._edit.locations[sender].operation
+            yield ModelWeakening(sender, reason, location, (), target, receiver)
         for key in (f"external {name}" for name in iter_unused_queries(self._releases)):
             reason = "it is new and `read_only`, which is trusted, but no step uses its answer"
             yield ModelWeakening(key, reason, self._edit.declaration_locations[key])

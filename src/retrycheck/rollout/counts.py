@@ -1,7 +1,7 @@
 """Gives the merged steps of two releases the `counts` of the steps that they stand for."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 from msgspec.structs import replace
 
@@ -9,18 +9,30 @@ from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Binding, Expression, InputField, iter_nodes
 from retrycheck.model.intent import NO_COUNTS, Count, EffectKey, Intent, OperationCounts
 from retrycheck.model.rewriting import map_count_expressions, map_operands, replace_operands
-from retrycheck.model.steps import Call, Let, Publish, Write, iter_count_expressions, iter_steps
+from retrycheck.model.steps import (
+    Call,
+    Let,
+    Publish,
+    Write,
+    get_blocks,
+    iter_count_expressions,
+    iter_steps,
+)
 from retrycheck.rollout.merging import MergedSteps
 from retrycheck.rollout.operations import (
     ConvertOperand,
+    Steps,
     collect_defined_bindings,
     find_operation,
     get_used_binding,
+    list_defined_bindings,
     normalize_operation,
     rename_binding,
 )
 from retrycheck.rollout.releases import Releases
 from retrycheck.schema.requirements import get_service_name
+
+_Values = dict[Expression, Expression]
 
 
 def merge_counts(operation: Operation, merged: MergedSteps, releases: Releases) -> OperationCounts:
@@ -77,14 +89,27 @@ def resolve_removed_bindings(
     if operation is None or counts == NO_COUNTS:
         return counts
     kept = collect_defined_bindings(normalize_operation(operation).steps)
-    lets = (step for step in iter_steps(operation.steps) if isinstance(step, Let))
-    definitions = [pair for step in lets for pair in step.bindings if pair[0] not in kept]
-    definition_counts = Counter(name for name, _ in definitions)
-    values: dict[Expression, Expression] = {}
-    for name, value in definitions:
-        if definition_counts[name] == 1:
-            values[Binding(name)] = replace_operands(value, values)
-    return _map_operands(counts, lambda operand: values.get(operand, operand))
+    definition_counts = Counter(
+        n for s in iter_steps(operation.steps) for n in list_defined_bindings(s)
+    )
+    removed = {name for name, count in definition_counts.items() if count == 1} - kept
+    visible = dict(_iter_visible_values(operation.steps, removed, {}))
+    return map_count_expressions(
+        counts, lambda index, value: replace_operands(value, visible.get(index, {}))
+    )
+
+
+def _iter_visible_values(
+    steps: Steps, names: set[str], values: _Values
+) -> Iterator[tuple[int | None, _Values]]:
+    """Yield the index of each step, with those of the bindings `names` that each path defines."""
+    for step in steps:
+        yield step.index, values
+        for block in get_blocks(step):
+            yield from _iter_visible_values(block, names, values)
+        for name, value in step.bindings if isinstance(step, Let) else ():
+            if name in names:
+                values = values | {Binding(name): replace_operands(value, values)}
 
 
 def _rename_fields(counts: OperationCounts, names: Mapping[str, str]) -> OperationCounts:

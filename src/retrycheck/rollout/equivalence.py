@@ -13,6 +13,7 @@ from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.intent import NO_COUNTS, Count, EffectKey, Intent, OperationCounts
 from retrycheck.model.rewriting import NO_INDEX, map_count_expressions, map_operands
 from retrycheck.rollout.counts import get_base_counts, resolve_removed_bindings
+from retrycheck.rollout.operations import find_operation
 from retrycheck.rollout.releases import Releases
 from retrycheck.rollout.renames import rename_keys
 from retrycheck.rollout.spellings import match_spellings
@@ -28,8 +29,15 @@ def is_equivalent_edit(releases: Releases) -> bool:
     ):
         return False
     names = {old_name: name for name, old_name in releases.base_names.items()}
-    names |= {get_service_name(a): get_service_name(b) for a, b in names.items()}
-    names |= releases.target_names
+    pairs = {(get_service_name(a), get_service_name(b)) for a, b in names.items()}
+    # An operation that leaves its service leaves its locks, and another topic has other facts.
+    if not len(pairs) == len(dict(pairs)) == len({b for _, b in pairs}) or any(
+        releases.base.get_operation(a).topic != new.get_operation(b).topic
+        for a, b in names.items()
+        if find_operation(new, b)
+    ):
+        return False
+    names |= dict(pairs) | dict(releases.target_names)
     effects = dict(sorted(rename_keys(old.intent.effects, names).items()))
     services = [(old.services.get(n), new.services.get(n)) for n in releases.service_names]
     return (

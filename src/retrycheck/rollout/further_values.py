@@ -36,7 +36,7 @@ def pair_extended_sends(
 
 
 def _only_gains_values(old: Send, new: Send, old_model: Model, model: Model) -> bool:
-    """The identity of a message is the key of its send."""
+    """The identity of a message is the key of its send. A receiver may test a field that it had."""
     old_message, message = (find_message(m, get_output_channel(new)) for m in (old_model, model))
     further = {name: value for name, value in new.values.items() if name not in old.values}
     return (
@@ -44,6 +44,6 @@ def _only_gains_values(old: Send, new: Send, old_model: Model, model: Model) -> 
         and message is not None
         and old_message.identity == message.identity
         and old.values | further == new.values
-        and further.keys().isdisjoint(message.identity)
+        and further.keys().isdisjoint((*message.identity, *old_message.fields))
         and not any(isinstance(node, Fresh | Expired) for node in iter_nodes(further.values()))
     )

@@ -59,10 +59,14 @@ class Given(NamedTuple):
 
 
 class Reach(NamedTuple):
-    """`can_settle` is false if each attempt fails, or rejects a request, or none starts."""
+    """`can_settle` is false if each attempt fails, or rejects a request, or none starts.
+
+    `steps` has the index and the target of each step that does `work`.
+    """
 
     work: frozenset[WorkTarget]
     can_settle: bool
+    steps: frozenset[tuple[int, WorkTarget]] = frozenset()
 
 
 def compute_reach(operation: Operation, model: Model, given: Given | None = None) -> Reach:
@@ -72,7 +76,7 @@ def compute_reach(operation: Operation, model: Model, given: Given | None = None
 class _Walker:
     def __init__(self, operation: Operation, model: Model, given: Given) -> None:
         self._operation, self._model, self._given = operation, model, given
-        self._work: set[WorkTarget] = set()
+        self._steps: set[tuple[int, WorkTarget]] = set()
         self._can_settle = False
 
     def walk_operation(self) -> Reach:
@@ -82,7 +86,8 @@ class _Walker:
         if given.member and not given.callee and given.table == (poll.table if poll else ""):
             values[InputField(given.member)] = Constant(given.value)
         has_end = self._walk_steps(self._operation.steps, values) is not None
-        return Reach(frozenset(self._work), self._can_settle or has_end)
+        work = frozenset(target for _, target in self._steps)
+        return Reach(work, self._can_settle or has_end, frozenset(self._steps))
 
     def _walk_steps(self, steps: Steps, start: _Values) -> _Values | None:
         """Return the values that are known after `steps`, or `None` if no path gets there."""
@@ -124,7 +129,7 @@ class _Walker:
         ):
             return {Binding(step.binding or ""): _FALSE}
         if target := get_work_target(step, self._operation, self._model):
-            self._work.add(target)
+            self._steps.add((step.index, target))
         if isinstance(step, Call) and step.binding and step.target == given.callee:
             return {BindingMember(step.binding, given.member): Constant(given.value)}
         if isinstance(step, PrefixRead) and not self._can_match(step.table, step.where, values):

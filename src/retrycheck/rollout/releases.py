@@ -6,9 +6,10 @@ from functools import cached_property, partial
 
 from msgspec.structs import replace
 
-from retrycheck.analysis.footprints import Channel, get_output_channel
+from retrycheck.analysis.footprints import Channel
 from retrycheck.model.declarations import External, Model, Operation, Service, Table
 from retrycheck.model.steps import iter_steps
+from retrycheck.rollout.conditions import ConditionMap
 from retrycheck.rollout.field_pairs import pair_fields, select_pairing
 from retrycheck.rollout.further_values import pair_extended_sends
 from retrycheck.rollout.operations import (
@@ -20,10 +21,11 @@ from retrycheck.rollout.operations import (
     normalize_operation,
 )
 from retrycheck.rollout.renames import Names, RenamedBase, rename_columns_in, rename_input_fields
-from retrycheck.rollout.routes import Routes, Send, get_channel_of, iter_sends
+from retrycheck.rollout.routes import Routes, Send, get_channel_of
 from retrycheck.rollout.spellings import match_spellings
 from retrycheck.schema.facts import FactValue, KeyFields
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.values import compute_digest
 
 
 @dataclass(frozen=True)
@@ -322,19 +324,26 @@ class _OperationMatcher:
         )
 
     def _is_published_to_both(self, old: Operation, new: Operation) -> bool:
-        """Tell whether the base sends each input of `old` to the topic of `new` as well."""
+        """Tell whether the base sends the same inputs to the topics of `old` and of `new`."""
         if old.topic is None or new.topic is None or old.topic not in self._base.topics:
             return False
-        fields = collect_read_fields(old) | set(old.input.identity)
-        sends = Routes(self._base).list_sends(Channel(old.topic, True))
-        return bool(sends) and all(
-            any(
-                get_output_channel(copy) == Channel(new.topic, True)
-                and all(copy.values.get(name) == send.values.get(name) for name in fields)
-                for copy in iter_sends(sender)
-            )
-            for sender, send in sends
+        fields, routes = (
+            sorted(collect_read_fields(old) | {*old.input.identity}),
+            Routes(self._base),
         )
+
+        def collect_inputs(topic: str) -> set[object]:
+            return {
+                (
+                    sender.name,
+                    compute_digest([send.values.get(name) for name in fields]),
+                    ConditionMap(sender).branches.get(send.index),
+                )
+                for sender, send in routes.list_sends(Channel(topic, True))
+            }
+
+        inputs = collect_inputs(old.topic)
+        return bool(inputs) and inputs == collect_inputs(new.topic)
 
 
 def _has_same_input(old: Operation, new: Operation) -> bool:

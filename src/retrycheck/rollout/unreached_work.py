@@ -1,13 +1,15 @@
 """Finds work that stays in the model, but to which the literals of its writers no longer lead.
 
 Another written value, or another test, is a change of the business rules. It deletes work if a
-reader then skips that work for each value that the writer gives it.
+reader then skips that work for each value that the writer gives it. The reverse edit activates
+work, whose faults a known finding of the reader can hide.
 """
 
 from collections.abc import Collection, Iterable, Iterator
 from functools import cache, partial
+from typing import NamedTuple
 
-from retrycheck.analysis.footprints import Channel
+from retrycheck.analysis.footprints import Channel, get_output_channel
 from retrycheck.model.compiler.value_types import format_literal
 from retrycheck.model.declarations import Model, Operation
 from retrycheck.model.expressions import Constant
@@ -15,10 +17,19 @@ from retrycheck.rollout.merging import NULL
 from retrycheck.rollout.operations import WorkTarget, collect_read_fields
 from retrycheck.rollout.reachability import Given, compute_reach
 from retrycheck.rollout.releases import Releases
-from retrycheck.rollout.routes import Routes, get_channel_of
+from retrycheck.rollout.routes import Routes, find_message, get_channel_of, iter_sends
 from retrycheck.rollout.work.comparison import WorkLoss
-from retrycheck.rollout.written_values import Cell, Writes, map_writes
+from retrycheck.rollout.written_values import Cell, Writes, get_channel_kind, map_writes
 from retrycheck.schema.values import Scalar
+
+
+class ActivatedStep(NamedTuple):
+    """Another value of `field` from `sender` leads to a step of `receiver` on `target`."""
+
+    sender: str
+    field: str
+    receiver: str
+    target: str
 
 
 def iter_unreached_work(releases: Releases) -> Iterator[WorkLoss]:
@@ -27,8 +38,8 @@ def iter_unreached_work(releases: Releases) -> Iterator[WorkLoss]:
     find_loss = cache(partial(_find_lost_target, releases))
     for old, new in releases.edited_operations:
         yield from _iter_unmet_tests(releases, old, new)
-        writes = map_writes(new)
-        for cell, old_values in map_writes(old).items():
+        writes = _map_values(new, releases.new)
+        for cell, old_values in _map_values(old, releases.old).items():
             is_sent = cell.kind != "table" and any(other[:2] == cell[:2] for other in writes)
             values = writes.get(cell, {None} if is_sent else {...})
             for value in _list_literals(old_values - values) if ... not in values else ():
@@ -40,6 +51,37 @@ def iter_unreached_work(releases: Releases) -> Iterator[WorkLoss]:
                         f"{format_literal(value)}, which led to the work on {target.name}"
                     )
                     yield WorkLoss(new.name, reason, None, (cell.owner, target.name), cell.owner)
+
+
+def iter_activated_steps(releases: Releases) -> Iterator[ActivatedStep]:
+    """Yield each step of a receiver to which only a new literal of an edited sender leads."""
+    for old, new in releases.edited_operations:
+        old_writes = _map_values(old, releases.old)
+        for cell, values in _map_values(new, releases.new).items():
+            old_values = old_writes.get(cell, {...})
+            if cell.kind in ("topic", "request") and ... not in old_values and values - old_values:
+                cases: list[Given | None] = [None] if ... in values else []
+                cases += map(cell.create_given, _list_literals(values))
+                old_cases = list(map(cell.create_given, _list_literals(old_values)))
+                for reader in _list_readers(releases.new_routes, cell):
+                    before, after = (
+                        {s for c in each for s in compute_reach(reader, releases.new, c).steps}
+                        for each in (old_cases, cases)
+                    )
+                    for target in sorted({target for _, target in after - before}):
+                        yield ActivatedStep(new.name, cell.member, reader.name, target.name)
+
+
+def _map_values(operation: Operation, model: Model) -> Writes:
+    """A send gives `null` to each field that it omits."""
+    writes = map_writes(operation)
+    for send in iter_sends(operation):
+        message = find_message(model, channel := get_output_channel(send))
+        for name in message.fields if message else ():
+            if send.values.get(name, NULL) == NULL:
+                cell = Cell(get_channel_kind(channel), channel.name, name)
+                writes.setdefault(cell, set()).add(None)
+    return writes
 
 
 def _list_literals(values: Iterable[object]) -> list[Scalar]:

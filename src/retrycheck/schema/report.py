@@ -143,7 +143,8 @@ class ModelWeakening(Record, frozen=True):
     """A weakening of the operation or declaration `id` that only the two models show.
 
     It is part of a repair, and no weakening, if the edit resolves a finding of the same service on
-    one of `repair_targets`. `target` is that of the step, if it concerns one.
+    one of `repair_targets`. `target` is that of the step, if it concerns one. With a `receiver`,
+    it is one only if that operation has a finding on `target`, or opts out of a requirement.
     """
 
     id: str
@@ -151,6 +152,7 @@ class ModelWeakening(Record, frozen=True):
     location: Location
     repair_targets: tuple[str, ...] = ()
     target: str = ""
+    receiver: str = ""
 
 
 class Rollout(Record, frozen=True):

@@ -83,6 +83,7 @@ class Hazard(Value, frozen=True):
 
     Declaring `missing_facts` can make it hold. If it holds, that rests on `consumed_facts`, and on
     `obligations` of flows and externals. It fails while one of those is not proven.
+    `further_reasons` are those of the other failing hazards that it stands for.
     """
 
     operation: str
@@ -94,6 +95,7 @@ class Hazard(Value, frozen=True):
     cause: Literal["dependency", "limit"] = "dependency"
     obligations: tuple[str, ...] = ()
     edits: tuple[Edit, ...] = ()
+    further_reasons: tuple[str, ...] = ()
 
     def advise_edit(self, edit: Edit) -> "Hazard":
         """A hazard that holds stays as it is."""
@@ -108,7 +110,8 @@ class Hazard(Value, frozen=True):
 
 def merge_hazards(hazards: Iterable[Hazard]) -> tuple[Hazard, ...]:
     """Return one hazard for each premise: the first that fails, or else one with all the facts."""
-    merged: dict[tuple[str, str, str], Hazard] = {}
+    merged: dict[tuple[str, HazardKind, str], Hazard] = {}
+    reasons: dict[tuple[str, HazardKind, str], set[str]] = {}
     for hazard in hazards:
         key = (hazard.operation, hazard.kind, hazard.target)
         first = merged.setdefault(key, hazard)
@@ -117,4 +120,9 @@ def merge_hazards(hazards: Iterable[Hazard]) -> tuple[Hazard, ...]:
             obligations = tuple(sorted({*first.obligations, *hazard.obligations}))
             joined = replace(first, consumed_facts=facts, obligations=obligations)
             merged[key] = hazard if hazard.reason else joined
+        elif hazard.reason and hazard is not first:
+            reasons.setdefault(key, set()).update((hazard.reason, *hazard.further_reasons))
+    for key, further in reasons.items():
+        further = further.union(merged[key].further_reasons) - {merged[key].reason}
+        merged[key] = replace(merged[key], further_reasons=tuple(sorted(further)))
     return tuple(merged.values())

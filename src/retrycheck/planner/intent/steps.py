@@ -9,9 +9,16 @@ from msgspec.structs import replace
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import Channel, get_key
 from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import Binding, Constant, Expression, Fresh, InputField
+from retrycheck.model.expressions import (
+    Binding,
+    BindingMember,
+    Constant,
+    Expression,
+    Fresh,
+    InputField,
+)
 from retrycheck.model.intent import NO_COUNTS, Count, OperationCounts
-from retrycheck.model.steps import Call, Step, get_expressions, get_step_target, map_iterations
+from retrycheck.model.steps import Call, Let, Step, get_expressions, get_step_target, map_iterations
 from retrycheck.planner.intent.null_values import NullResult
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.intent import IntentStep
@@ -108,7 +115,14 @@ def _can_count_nothing(count: Count) -> bool:
 def _iter_count_digests(counts: Iterable[Count], flow: DataFlow) -> Iterator[NamedDigest]:
     for count in counts:
         expressions = (*count.key, count.amount, *filter(None, [count.when]))
-        yield digest_expressions(flow, expressions, count.counter)
+        nodes = list(flow.iter_nodes(expressions))
+        # The paths to a `let` decide which value its binding has, or whether it has one.
+        names = {node.name for node in nodes if isinstance(node, Binding)}
+        lets = (s for s in flow.steps if isinstance(s, Let) and names & dict(s.bindings).keys())
+        own = [] if count.index is None else flow.list_conditions(flow.steps[count.index])
+        conditions = [c for step in lets for c in flow.list_conditions(step) if c not in own]
+        members = "".join(f" {n.member}" for n in nodes if isinstance(n, BindingMember))
+        yield digest_expressions(flow, (*expressions, *conditions), count.counter + members)
 
 
 def _describe_step(

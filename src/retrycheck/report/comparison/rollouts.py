@@ -90,8 +90,22 @@ def iter_model_weakenings(
     rollout = get_rollout(report, base.header.model_hash)
     for item in rollout.weakenings if rollout else ():
         service_name = get_service_name(item.id)
+        if item.receiver and not _can_hide_fault(report, item.receiver, item.target):
+            continue
         if not any((service_name, target) in repaired_targets for target in item.repair_targets):
             yield item
+
+
+def _can_hide_fault(report: LazyReport, name: str, target: str) -> bool:
+    operation = report.get_operation(name)
+    return bool(operation and set(operation.opt_outs) - {"rollout"}) or any(
+        key.target in (target, name)
+        for item in report.find_obligations(name).values()
+        for key in (
+            *(finding.key for finding in item.findings),
+            *(key for b in item.blockers for key in (*b.findings, *b.accepted_findings)),
+        )
+    )
 
 
 def iter_unchecked_rollouts(

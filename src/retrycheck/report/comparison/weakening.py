@@ -134,6 +134,7 @@ class WeakeningFinder:
             exempt_work = list(iter_exempt_work(self._report, self._renames, name))
             texts += exempt_work or iter_opted_out_steps(self._renames, name)
             texts += iter_delegated_work(self._report, self._renames, name)
+            texts += self._iter_further_hazards(old, new)
         texts += iter_lowered_work(self._base, self._report, self._renames, name)
         texts += iter_rerouted_work(self._report, self._renames, name)
         if old_name and new.merging_key is not None:
@@ -152,6 +153,14 @@ class WeakeningFinder:
         if 0 < new.item_count < old.item_count:
             texts.append(f"bounds.items was lowered from {old.item_count} to {new.item_count}")
         yield from ((text, new.location) for text in texts)
+
+    def _iter_further_hazards(self, old: OperationSummary, new: OperationSummary) -> Iterator[str]:
+        """Another release has other lints, so its counts say nothing about an unedited step."""
+        is_same_release = self._base.header.checker_version == self._report.header.checker_version
+        if is_same_release or old.shape != new.shape:
+            for kind in Counter(new.further_hazards) - Counter(old.further_hazards):
+                code = kind.replace("_", "-")
+                yield f"it has a further {code} on one target, which the first one hides"
 
     def list_new_acceptances(self, name: str) -> list[tuple[AcceptEntry, bool]]:
         """Return each entry that tolerates more, and whether only its `expires` does."""
