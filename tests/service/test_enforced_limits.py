@@ -10,8 +10,8 @@ import pytest
 
 from retrycheck.client.runs import wait_for_comparison
 from tests.service.test_planners import LoggedServer, assert_proven, create_large_files
-from tests.support.cluster import is_running, wait_until
-from tests.support.nodes import create_unique_files, get_causes
+from tests.support.cluster import is_running, kill_process_tree, wait_until
+from tests.support.nodes import create_unique_files, get_causes, submit_and_wait_for_checks
 
 MEMORY_LIMIT_BYTES = 600 * 2**20
 # `inject_fault` logs its process and never returns, if its value names a faulty service.
@@ -188,6 +188,35 @@ ModelLoader.load = load_slowly
     wait_until(lambda: second.client.get_status(run_id).has_ended)
     assert_proven(second.client, run_id)
     wait_until(lambda: not is_running(planner))
+
+
+def test_looping_report_of_a_large_model_holds_no_run_of_its_planner(
+    sqlite_deployment, faults, tmp_path
+):
+    marker = tmp_path / "template"
+    prelude = f"""
+from retrycheck.service.planner import limits, slots, supply
+limits._LARGE_STALL_SECONDS, slots._HOLDING_FACTOR = 3600, 1
+supply.PlannerSupply.has_room_for_spare = lambda _: False
+create_marker = lambda *_: open({str(marker)!r}, "w").close()
+patch_function(supply.PlannerSupply, "_replace_template", create_marker)
+"""
+    server = sqlite_deployment.start_server(
+        prelude=faults.prelude + PLANNER_FAULTS["report"] + prelude
+    )
+    client, files = sqlite_deployment.create_client(server), create_large_files()
+    workers = sqlite_deployment.start_workers(server)
+    assert_proven(client, base_id := client.submit_run(files).id)
+    wait_until(marker.exists)
+    kill_process_tree(workers.pid)
+    edit = create_large_files()
+    run_id = submit_and_wait_for_checks(client, edit, base=base_id, deadline_seconds=3600)
+    looping_files = files | {"looping.yaml": b"services: {looping: {operations: {}}}"}
+    client.submit_run(looping_files, base=base_id, deadline_seconds=3600)
+    wait_until(faults.list_pids)
+    sqlite_deployment.start_workers(server)
+    wait_until(lambda: client.get_status(run_id).has_ended)
+    assert_proven(client, run_id)
 
 
 def test_run_does_not_wait_for_a_planner_without_end(sqlite_deployment):

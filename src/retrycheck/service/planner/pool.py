@@ -213,7 +213,10 @@ class PlannerPool:
 
     def _separate_stalled_planners(self) -> None:
         """Replace each, and end it with its last run. A run stays only as the one suspect."""
-        for slot in [slot for slot in self.supply.slots if slot.is_stalled]:
+        supply = self.supply
+        for slot in [
+            s for s in supply.slots if s.is_stalled or (supply.template and s.is_holding_runs)
+        ]:
             _LOGGER.warning("a planner is stalled, and leaves the pool")
             self.supply.remove_slot(slot)
             self.supply.stop_slot(slot, is_graceful=False)

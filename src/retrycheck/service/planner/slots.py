@@ -17,6 +17,8 @@ _EXCLUSIVE_SECONDS_PER_GIB = 2.0
 
 # After this many such periods, a wide run gets a low priority, or gives up a shared planner.
 LONG_RUN_FACTOR = 5
+# After this many, one step no longer holds the other runs of a warm planner.
+_HOLDING_FACTOR = 10
 
 # A planner that has not answered for this long is evaluating or rendering a wide edit.
 _STALL_SECONDS = 0.25
@@ -77,6 +79,14 @@ class Slot:
         """Whether one step has held the planner for longer than any of its calls should."""
         seconds = self.planner.monitor.stalled_seconds
         return seconds > _STALL_SECONDS and seconds > self.compute_limits().stall_seconds
+
+    @property
+    def is_holding_runs(self) -> bool:
+        """Whether a step has held runs for longer than they need to start again on warm forks."""
+        is_warm = self.warm_size > 0 and not is_cold(self.warm_size, self.assigned_size)
+        limit_seconds = _HOLDING_FACTOR * self.exclusive_seconds
+        has_several = len(self.assignments) > 1
+        return is_warm and has_several and self.planner.monitor.stalled_seconds > limit_seconds
 
     @property
     def planning(self) -> list["Assignment"]:
