@@ -21,7 +21,7 @@ def count_planning_calls(operation_count):
         "totals": {"key": "account", "columns": {"sum": "int"}},
     }
     loaded = load_document({"services": {"ledger": {"tables": tables, "operations": operations}}})
-    return count_calls(list, Planner(b"").iter_planning_steps(loaded.model, RunOptions()))
+    return count_calls(list, Planner("").iter_planning_steps(loaded.model, RunOptions()))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lints compare each pair")
