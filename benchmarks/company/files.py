@@ -57,9 +57,10 @@ def render_shared_files(is_legacy: bool) -> dict[str, bytes]:
     if not is_legacy:
         externals = EXTERNALS | PATTERN_EXTERNALS
         facts = {
-            name: {"late_calls": "excluded" if name in EXTERNALS_WITHOUT_LATE_CALLS else "possible"}
+            name: {"dependent_answers": "excluded"}
+            if external["idempotency"] == "read_only"
+            else {"late_calls": "excluded" if name in EXTERNALS_WITHOUT_LATE_CALLS else "possible"}
             for name, external in externals.items()
-            if external["idempotency"] != "read_only"
         }
         document["externals"] = {name: _render_external(e) for name, e in externals.items()}
         document["runtime"] = {"externals": facts}

@@ -21,3 +21,5 @@ runtime:
   operations:
     shop.charge: {routing: round_robin}
     shop.refund: {routing: round_robin}
+  externals:
+    catalog: {dependent_answers: excluded}
