@@ -69,6 +69,15 @@ def test_page_with_another_base_does_not_pass_a_policy(service, page):
     expect(page.locator("#title")).to_contain_text("1 regression")
 
 
+@pytest.mark.parametrize("format_name", ["text", "json", "junit"])
+def test_report_without_a_base_does_not_pass_a_policy(service, format_name):
+    company, options = Company(service), ("--no-base", "--allow-weakened", "--format", format_name)
+    text = MODELS["mail"] + MEMBER.format("requires: {race_freedom: false}")
+    for command, files, expected_code in (("publish", MODELS["mail"], 0), ("submit", text, 3)):
+        run_id = company.run_in_repository(command, "mail", files, "--no-wait").stdout.strip()
+        assert company.run_command("mail", "report", run_id, *options).returncode == expected_code
+
+
 def test_excerpt_of_an_earlier_client_fails_until_the_policy_is_met(service):
     company, api = Company(service), Api(service.server.url, service.tokens["mail"])
     text = MODELS["mail"] + MEMBER.format("requires: {race_freedom: false}")

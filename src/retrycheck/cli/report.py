@@ -17,7 +17,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="report, and exit by, what changed against this run "
         "(default for a run of a project: that of the head before it)",
     )
-    bases.add_argument("--no-base", action="store_true", help="report all of a run of a project")
+    bases.add_argument(
+        "--no-base",
+        action="store_true",
+        help="report all of a run of a project; under a policy, a submission then does not pass",
+    )
     add_output_arguments(parser)
     add_connection_arguments(parser)
 
@@ -31,6 +35,6 @@ def run_command(arguments: argparse.Namespace) -> int:
         # Without the directory of the component, its name tells its files from the others.
         writer = ReportWriter(arguments, None if arguments.model_root is None else run.component)
         writer.note_project(transport, run)
-        if base_id != run.base:
+        if base_id != run.base and not (base_id is None and run.is_publication):
             writer.note_missing_base_model()
         return writer.write_run_report(transport, run.id, base_id)

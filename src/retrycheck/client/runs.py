@@ -28,6 +28,7 @@ class RunReference(NamedTuple):
     pending_components: list[str] = []
     progress: Any = None
     has_policy: bool = False
+    is_publication: bool = False
 
 
 class RenderedComparison(NamedTuple):

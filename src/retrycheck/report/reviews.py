@@ -11,6 +11,8 @@ from retrycheck.schema.changes import Change, Comparison
 
 def create_review_change(settings: ViewSettings) -> Change:
     causes = ["The base is invalid, so it can hide any weakening"] * settings.has_invalid_base
+    if settings.policy is not None and settings.lacks_base_model and not causes:
+        causes.append("It was not compared with the head")
     if names := ", ".join(settings.pending_components):
         causes.append(f"The model lacks the latest publication of {names}")
     return Change(

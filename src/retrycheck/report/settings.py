@@ -58,7 +58,7 @@ class ViewSettings(NamedTuple):
     def needs_review(self) -> bool:
         """Whether a report without a comparison fails, even if all of it is proven."""
         has_doubt = bool(self.pending_components) or self.has_invalid_base
-        is_unjudged = self.has_invalid_base and self.policy is not None
+        is_unjudged = (self.has_invalid_base or self.lacks_base_model) and self.policy is not None
         return is_unjudged or (has_doubt and not self.allow_weakened)
 
     def judge_counts(self, counts: Mapping[str, int]) -> Outcome:
