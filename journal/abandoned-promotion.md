@@ -36,8 +36,7 @@ node's reply. A restarted node cannot vote. A standby that already follows a suc
 
 ## What remains
 
-- The store still waits for the candidate if the voter has fetched its history file, but none of its WAL. PostgreSQL would promote that voter as a child of the abandoned timeline. Deleting the file is safe
-  only after the fence has moved, and needs a restart of PostgreSQL.
+- A voter that had fetched only the history file needed [a further step](bug-voter-with-only-a-history-file.md).
 - After a skip, Patroni rewrites its key `history` each second, because the last entry is not the previous number.
 
 Tests: the two with `candidate` in their names in `tests/store/test_partial_faults.py`.

@@ -14,7 +14,12 @@ import psutil
 import pytest
 from psycopg import sql
 
-from retrycheck.service.replicated.gate import DatabaseState, NodeStatus, Position
+from retrycheck.service.replicated.gate import (
+    DatabaseState,
+    NodeStatus,
+    Position,
+    can_forget_timeline,
+)
 from retrycheck.service.replicated.resignation import (
     UnfitnessDetector,
     has_successor,
@@ -209,10 +214,10 @@ def test_store_gets_a_leader_if_the_candidate_dies_after_it_has_closed_the_timel
         store.wait_for_statuses(lambda nodes: any(s.is_primary for s in nodes.values()), 40)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the promotion is not abandoned")
 def test_store_gets_a_leader_if_the_voter_has_only_the_history_of_a_dead_candidate():
-    with create_store_with_stalling_candidate() as store:
+    with create_store_with_stalling_candidate() as store, Writer(store.url) as writer:
         leader = store.wait_until_caught_up()
+        writer.wait_for_commits()
         candidate = depose_leader(store, leader)
         (voter,) = set(INDEXES) - {leader, candidate}
         store.pause(voter)
@@ -223,6 +228,13 @@ def test_store_gets_a_leader_if_the_voter_has_only_the_history_of_a_dead_candida
         store.resume(leader, voter)
         store.wait_for_statuses(lambda nodes: leader in nodes and not nodes[leader].is_primary)
         store.wait_for_statuses(lambda nodes: any(s.is_primary for s in nodes.values()), 40)
+        writer.wait_for_commits()
+        assert "forgetting timeline" in store.read_log(voter)
+
+        store.start(candidate)
+        store.kill(store.wait_until_caught_up())
+        writer.wait_for_commits()
+        assert writer.find_lost_numbers() == set()
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
@@ -257,6 +269,23 @@ def create_status(timeline=1, is_primary=False, **fields):
     database = DatabaseState("system", Position(timeline, 1), is_primary, True, frozenset())
     status = NodeStatus(0, "", "", is_caught_up=True, database=database)
     return msgspec.structs.replace(status, **fields)
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"received_lsn": 2},
+        {"is_replay_idle": False},
+        {"upstreams": frozenset({"node2"})},
+        {"position": Position(2, 1)},
+    ],
+    ids=str,
+)
+def test_node_forgets_a_timeline_only_if_it_can_have_none_of_its_wal(changes):
+    own, other = create_status(), create_status(can_skip_timeline=True)
+    assert can_forget_timeline(own, other, closed_timeline=1)
+    own.database = msgspec.structs.replace(own.database, **changes)
+    assert not can_forget_timeline(own, other, closed_timeline=1)
 
 
 SUSPICION = {"suspected_leader": "node0"}

@@ -2,8 +2,10 @@
 
 import re
 import sys
+import time
 from pathlib import Path
 
+import psutil
 import pytest
 
 from tests.support.cluster import wait_until
@@ -19,6 +21,23 @@ from tests.support.replicated_store import (
 
 def list_stall_timeouts(store, index):
     return re.findall(r"restarting: replication has stalled .* for (\d+) s", store.read_log(index))
+
+
+def pause_wal_receiver(store, standby):
+    """Pause it while it waits, so that it holds no lock in shared memory."""
+    receiver = wait_until(lambda: store.find_process(standby, "walreceiver"))
+    query = (
+        f"SELECT wait_event = 'WalReceiverMain' FROM pg_stat_activity WHERE pid = {receiver.pid}"
+    )
+
+    def try_to_pause():
+        receiver.resume()
+        time.sleep(0.2)
+        receiver.suspend()
+        wait_until(lambda: receiver.status() == psutil.STATUS_STOPPED)
+        return query_node(store, standby, query)
+
+    wait_until(try_to_pause)
 
 
 def remove_earlier_wal(store, leader, standby):
@@ -83,4 +102,17 @@ def test_stall_timeout_is_reset_once_the_clone_has_caught_up():
             sender.resume()
             assert store.wait_until_caught_up() == leader
         assert list_stall_timeouts(store, standby) == ["30", "30"]
+        assert writer.find_lost_numbers() == set()
+
+
+def test_commits_resume_if_the_wal_receiver_of_the_only_standby_hangs():
+    with ReplicatedStore() as store, Writer(store.url) as writer:
+        leader = store.wait_until_caught_up()
+        standby, lost = set(INDEXES) - {leader}
+        store.kill(lost)
+        writer.wait_for_commits()
+        pause_wal_receiver(store, standby)
+        wait_until(lambda: "killing the hung WAL receiver" in store.read_log(standby), 120)
+        writer.wait_for_commits()
+        assert list_stall_timeouts(store, standby) == []
         assert writer.find_lost_numbers() == set()

@@ -145,6 +145,9 @@ class NodeDirectory:
         except OSError as error:
             return error.errno != errno.ENOENT
 
+    def delete_history(self, timeline: int) -> None:
+        self._get_history_path(timeline).unlink(missing_ok=True)
+
     def skip_timelines(self, timelines: range) -> bool:
         """Make the next promotion take a number after `timelines`. Return False on failure."""
         paths = list(map(self._get_history_path, timelines))

@@ -7,7 +7,8 @@ requires the absence of its fence. The supervisor deletes the fence once it has 
 
 If the candidate dies before another node sees its timeline, the two fenced nodes *abandon* that
 timeline: they replace their fences with one for the candidate, and the next promotion skips the
-number. The vote keeps every confirmed commit, as in any promotion.
+number. The vote keeps every confirmed commit, as in any promotion. A node that has the history
+file of that timeline, but none of its WAL, first deletes the file and restarts its PostgreSQL.
 
 The standbys also fence a leader that they depose for its silence, because its Patroni may still run
 and would take the key again. That fence has `SUSPICION_TIMELINE`, so the node's supervisor deletes

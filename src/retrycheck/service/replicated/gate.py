@@ -195,6 +195,17 @@ def is_promotion_unseen(own: NodeStatus, other: NodeStatus, closed_timeline: int
     )
 
 
+def can_forget_timeline(own: NodeStatus, other: NodeStatus, closed_timeline: int) -> bool:
+    """Return whether `own` has only the history file of a promotion that is otherwise unseen."""
+    statuses = (msgspec.structs.replace(each, can_skip_timeline=True) for each in (own, other))
+    return (
+        own.database is not None
+        and not own.can_skip_timeline
+        and own.database.received_lsn <= own.database.position.lsn
+        and is_promotion_unseen(next(statuses), next(statuses), closed_timeline)
+    )
+
+
 def is_following(standby: NodeStatus, leader: NodeStatus, leader_address: str) -> bool:
     """A node stays caught up after a failover, even while it has the previous timeline."""
     return (

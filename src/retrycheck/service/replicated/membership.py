@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import secrets
+import signal
 import subprocess
 import time
 from collections import deque
@@ -12,6 +13,7 @@ from typing import NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
+import psutil
 
 from retrycheck.service.errors import ConfigurationError
 from retrycheck.service.replicated import gate, positions, resignation
@@ -30,7 +32,13 @@ from retrycheck.service.replicated.patroni import (
 )
 from retrycheck.service.replicated.peers import REQUEST_TIMEOUT_SECONDS, StatusClient
 from retrycheck.service.replicated.postgres_log import PostgresLog
-from retrycheck.service.replicated.processes import is_busy, is_stalled
+from retrycheck.service.replicated.processes import (
+    find_postgres_process,
+    is_busy,
+    is_stalled,
+    kill_processes,
+    read_activity,
+)
 from retrycheck.service.replicated.replacement import NodeReplacer
 from retrycheck.service.replicated.settings import NodeSettings
 from retrycheck.service.replicated.wal_relay import WalRelay
@@ -52,6 +60,8 @@ _BOOTSTRAP_SECONDS = 600.0
 _REINSPECTION_SECONDS = 30.0
 _START_SECONDS = 30.0
 _ABSENT_MEMBER_SECONDS = 10.0
+# A WAL receiver that runs ends its own stream after 15 s without a message.
+_HUNG_RECEIVER_SECONDS = 45.0
 # The pause after a verification of the data, as a multiple of its duration.
 _VERIFICATION_PAUSE_FACTOR = 10
 _MIN_VERIFICATION_PAUSE_SECONDS = 5.0
@@ -164,6 +174,9 @@ class Membership:
         self._has_etcd_quorum = False
         self._has_removed_member = False
         self._has_started = False
+        # The number of deleted history files that no running PostgreSQL can still know.
+        self._forgotten_count = 0
+        self._is_forgetting_timeline = False
         self._failed_connection_count = 0
         self._catch_up_target: Position | None = None
         self._previous_position: Position | None = None
@@ -173,6 +186,8 @@ class Membership:
         self._no_candidate_timer = _ConditionTimer()
         self._suspicion_timer = _ConditionTimer()
         self._stall_timer = _ConditionTimer()
+        self._receiver_timer = _ConditionTimer()
+        self._receiver_activity: object = None
         self._no_voter_timer = _ConditionTimer()
         self._start_timer = _ConditionTimer()
         self._version_timer = _ConditionTimer()
@@ -304,7 +319,10 @@ class Membership:
             await asyncio.sleep(_POLL_SECONDS)
 
     async def read_status(self) -> NodeStatus:
+        forgotten_count = self._forgotten_count
         database = await self._relay.read_state(self._monitor.read_state) if self.patroni else None
+        if self._is_forgetting_timeline or forgotten_count != self._forgotten_count:
+            database = None
         directory = self._settings.directory
         self._latest_status = msgspec.structs.replace(
             self._status,
@@ -410,13 +428,43 @@ class Membership:
         fenced = (self._settings.member, *voters)
         with contextlib.suppress(EtcdUnavailableError):
             # The statuses are read after the fence, so neither is from before the promotion.
-            if (
-                (fence := await self._etcd.get_fence(self._settings.member))
-                and (other := await self._peers.fetch_status(voters[0]))
-                and gate.is_promotion_unseen(await self.read_status(), other, fence.timeline)
-                and await self._etcd.abandon_timeline(fence, fenced, candidate)
-            ):
+            fence = await self._etcd.get_fence(self._settings.member)
+            if not (fence and (other := await self._peers.fetch_status(voters[0]))):
+                return
+            own = await self.read_status()
+            if gate.can_forget_timeline(own, other, fence.timeline):
+                await self._forget_timeline(other, fence.timeline)
+            elif gate.is_promotion_unseen(
+                own, other, fence.timeline
+            ) and await self._etcd.abandon_timeline(fence, fenced, candidate):
                 _LOGGER.warning("abandoned the promotion of %s", candidate.name)
+
+    async def _forget_timeline(self, other: NodeStatus, closed_timeline: int) -> None:
+        """Delete the history file of the next timeline, and stop the PostgreSQL that has read it.
+
+        Without that file, PostgreSQL would ignore WAL of that timeline. So the state is read while
+        none can arrive, and this node has no vote until Patroni has started PostgreSQL again.
+        """
+        with self._relay.suspend_connections():
+            startup = await asyncio.to_thread(find_postgres_process, "startup")
+            if startup is None or self._relay.has_connections:
+                return
+            own = await self.read_status()
+            if not (own.database and gate.can_forget_timeline(own, other, closed_timeline)):
+                return
+            timeline, self._is_forgetting_timeline = own.database.position.timeline + 1, True
+            _LOGGER.warning("forgetting timeline %d, of which this node has no WAL", timeline)
+            self._settings.directory.delete_history(timeline)
+            end_time = time.monotonic() + _START_SECONDS
+            while startup := await asyncio.to_thread(find_postgres_process, "startup"):
+                if time.monotonic() > end_time:
+                    raise RestartNeededError("PostgreSQL does not stop")
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    if postmaster := startup.parent():
+                        postmaster.send_signal(signal.SIGINT)
+                await asyncio.sleep(_VOTE_POLL_SECONDS)
+            self._is_forgetting_timeline = False
+            self._forgotten_count += 1
 
     async def _delete_fence(self, own: NodeStatus, peers: list[NodeStatus]) -> None:
         is_suspected = all(peer.suspected_leader == self._settings.member.name for peer in peers)
@@ -530,6 +578,7 @@ class Membership:
         if leader is not None and leader is not own:
             await self._follow_leader(own, leader, peers)
         await self._detect_stall(own, leader, peers)
+        await self._kill_hung_receiver(own, leader, peers)
         # etcd's leadership is on the leader, so a fault of the leader can make the key unreadable.
         name = self._last_leader_name = leader_name or self._last_leader_name
         last_leader, problem = statuses.get(name or ""), None
@@ -665,6 +714,22 @@ class Membership:
         if not own.is_caught_up or has_no_voter or _has_reached(voter, self._stall_target):
             reason = f"replication has stalled at {position} for {self.stall_timeout_seconds:.0f} s"
             await self._request_clone(leader, reason)
+
+    async def _kill_hung_receiver(
+        self, own: NodeStatus, leader: NodeStatus | None, peers: list[NodeStatus]
+    ) -> None:
+        """While the third node is lost, no clone may end a stall, and every commit waits for it."""
+        target = leader.database.position if leader and leader.database else None
+        receiver = (
+            await asyncio.to_thread(find_postgres_process, "walreceiver")
+            if target and peers == [leader] and not _has_reached(own, target)
+            else None
+        )
+        previous, self._receiver_activity = self._receiver_activity, read_activity(receiver)
+        is_hung = previous is not None and previous == self._receiver_activity
+        if self._receiver_timer.measure_seconds(is_hung) > _HUNG_RECEIVER_SECONDS and receiver:
+            _LOGGER.warning("killing the hung WAL receiver, which restarts PostgreSQL")
+            await asyncio.to_thread(kill_processes, [receiver])
 
     def _is_slow_start(self) -> bool:
         """On a busy machine, Patroni can need longer for its start than a stall may last."""

@@ -8,6 +8,7 @@ when one dies, the other kills all its descendants.
 
 import contextlib
 import os
+import re
 import signal
 import time
 from collections.abc import Iterable
@@ -67,6 +68,23 @@ def _read_statuses(pid: int) -> set[str]:
         root = psutil.Process(pid)
         return {process.status() for process in (root, *root.children(recursive=True))}
     return set()
+
+
+def find_postgres_process(title: str) -> psutil.Process | None:
+    """Return the process of this node's PostgreSQL whose title starts with `title`."""
+    for process in psutil.Process().children(recursive=True):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if re.match(rf"postgres: (?:\S+: )?{title}\b", " ".join(process.cmdline())):
+                return process
+    return None
+
+
+def read_activity(process: psutil.Process | None) -> object:
+    """Return a value that changes whenever `process` runs, or None while it waits for a disk."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        if process is not None and process.status() != psutil.STATUS_DISK_SLEEP:
+            return process, process.num_ctx_switches(), process.cpu_times()
+    return None
 
 
 def kill_descendants(excluded_pid: int | None = None) -> None:

@@ -20,7 +20,7 @@ import secrets
 import socket
 import ssl
 import struct
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import NamedTuple
 
 import aiohttp
@@ -138,6 +138,7 @@ class WalRelay:
         self._senders: list[Member] = []
         self._locks: dict[Member, TableLocks] = {}
         self._host = f"@retrycheck-{secrets.token_hex(8)}"
+        self._is_suspended = False
         self._tasks: set[asyncio.Task[None]] = set()
         self.upstreams = {p.name: {"host": self._host, "port": p.index + 1} for p in settings.peers}
         self.refusal: Refusal | None = None
@@ -156,6 +157,19 @@ class WalRelay:
             finally:
                 for task in self._tasks:
                     task.cancel()
+
+    @contextlib.contextmanager
+    def suspend_connections(self) -> Iterator[None]:
+        """Refuse new connections of the standby. Those that are open continue."""
+        self._is_suspended = True
+        try:
+            yield
+        finally:
+            self._is_suspended = False
+
+    @property
+    def has_connections(self) -> bool:
+        return bool(self._tasks)
 
     async def read_state(
         self, read_local_state: Callable[[], Awaitable[DatabaseState | None]]
@@ -182,7 +196,7 @@ class WalRelay:
         )
         _, user_id, _ = _PEER_CREDENTIALS.unpack(credentials)
         account = self._settings.directory.programs.account
-        if user_id != (account.pw_uid if account else os.geteuid()):
+        if self._is_suspended or user_id != (account.pw_uid if account else os.geteuid()):
             writer.close()
             return
         peer = self._settings.members[index]
