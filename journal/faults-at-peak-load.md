@@ -10,3 +10,5 @@ The machine of the other measurements is shared, and cannot cut a node off. Neit
 The smallest deployment that survives each fault has three store nodes, two servers and two machines of workers.
 
 The first run saturated the servers, so it could not tell a fault's cost from the backlog's. The second gives each fault a load of its own, and then runs the soak.
+
+3. Does ten times the company get a clear refusal from a server of 8 GiB?
