@@ -5,6 +5,7 @@
   walked all handlers again. The test of that case only compared the two releases, so nothing noticed.
 - **Fix.** With over 8 handlers, a form is first checked with adjacent placeholders merged. Only a proof of that counts, so reasons and edits keep their step indexes. Pairs without a common table, and keys of one type, are skipped.
   The effective facts, the serial slice and the separated keys are memoized.
+  With a base, the handlers of both models then overflowed the memo of footprints, and the command took 182 s. The forms now compute them once, and it takes 47 s on a busy machine.
 - **Check.** With that threshold at 0, the 227 labelled models that have a `match` or `messages` gave their verdicts, but for three known false alarms.
 
 | CPU-seconds, one run each on a busy machine | Before | After |

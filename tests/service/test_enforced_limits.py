@@ -155,6 +155,29 @@ def test_large_model_that_exhausts_the_machine_is_refused_with_that_cause(
     assert_proven(other, other.submit_run(create_unique_files()).id)
 
 
+def test_run_that_fills_its_planner_while_checks_are_open_is_isolated_at_once(
+    sqlite_deployment, faults
+):
+    prelude = """
+import asyncio
+from retrycheck.service.planner import session
+
+get_progress = session._get_progress
+
+def grow_after_reply(control):
+    if (progress := get_progress(control)).running_count:
+        asyncio.get_running_loop().call_later(0.05, inject_fault, "growing")
+    return progress
+
+session._get_progress = grow_after_reply
+"""
+    server = sqlite_deployment.start_server(prelude=faults.prelude + PLANNER_LIMITS + prelude)
+    client = sqlite_deployment.create_client(server)
+    run_id = client.submit_run(create_unique_files(), deadline_seconds=3600).id
+    assert "use servers with more memory" in repr(client.wait_for_report(run_id))
+    assert len(set(faults.list_pids())) == 2
+
+
 def test_looping_planner_ends_with_its_server(sqlite_deployment, faults):
     server, client, _ = start_service(sqlite_deployment, faults.prelude + PLANNER_FAULTS["plan"])
     client.submit_run(create_unique_files("looping"), deadline_seconds=3600)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from retrycheck.analysis.continuations import find_continuations
 from retrycheck.analysis.data_flows import get_data_flow
-from retrycheck.analysis.footprints import compute_footprint
+from retrycheck.analysis.footprints import Footprint, compute_footprint
 from retrycheck.analysis.selectors import Selector, find_selector
 from retrycheck.lints.constructs.forms import WrittenForm, replace_steps
 from retrycheck.model.declarations import Message, Operation
@@ -82,11 +82,14 @@ def iter_typed_forms(slice_: Slice, consumed_facts: Sequence[Fact]) -> Iterator[
         each.name: replace_steps(each, _merge_placeholders(each.steps))
         for each in (members if is_large else ())
     }
+    footprints = {each.name: compute_footprint(each) for each in members}
     for handler in handlers[goal.operation]:
         if key := narrow_key(goal.key, handler.input):
             joined = tuple(sorted(each.name for name in goal.joined for each in handlers[name]))
             own_goal = replace(goal, operation=handler.name, key=key, joined=joined)
-            form = _build_slice(replace(source, goal=own_goal, operation=handler), members)
+            form = _build_slice(
+                replace(source, goal=own_goal, operation=handler), members, footprints
+            )
             subject = get_message_type(handler)
             prefix = f"With an input of the type `{subject}`" if subject else "With several types"
             written = WrittenForm(form, prefix + ", this may happen: {}.", is_serial=is_serial)
@@ -113,26 +116,28 @@ def _find_own_selector(operation: Operation) -> Selector | None:
     return find_selector(operation, get_data_flow(operation))
 
 
-def _build_slice(source: Slice, members: list[Operation]) -> Slice:
+def _build_slice(
+    source: Slice, members: list[Operation], footprints: Mapping[str, Footprint]
+) -> Slice:
     """`source` has the goal and the operation of the result, and the declarations of all types."""
-    operation, own = source.operation, compute_footprint(source.operation)
+    operation, own = source.operation, footprints[source.operation.name]
     continuations = tuple(find_continuations(operation, members, source.tables))
     peers = tuple(
         peer
         for peer in sorted(members, key=lambda each: each.name)
         if peer is not operation
         if peer.name in (*continuations, *source.goal.joined)
-        or (other := compute_footprint(peer)).written_tables & own.accessed_tables
+        or (other := footprints[peer.name]).written_tables & own.accessed_tables
         or other.locks & own.locks
         or other.externals & own.externals
     )
     operations = (operation, *peers)
-    footprints = list(map(compute_footprint, operations))
-    tables = frozenset[str]().union(*(each.accessed_tables for each in footprints))
-    externals = set[str]().union(*(each.externals for each in footprints))
-    sent = {channel for each in footprints for channel in each.sends}
+    included = {each.name: footprints[each.name] for each in operations}
+    tables = frozenset[str]().union(*(each.accessed_tables for each in included.values()))
+    externals = set[str]().union(*(each.externals for each in included.values()))
+    sent = {channel for each in included.values() for channel in each.sends}
     inputs = {each.topic: each.input for each in operations if each.topic}
-    omitted = (compute_footprint(each) for each in members if each not in operations)
+    omitted = (footprints[name] for name in footprints.keys() - included.keys())
     foreign = set(source.foreign_written_tables).union(*(each.written_tables for each in omitted))
     subjects = {"operations": {each.name: each.input for each in operations}, "topics": inputs}
     return replace(

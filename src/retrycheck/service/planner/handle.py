@@ -136,7 +136,9 @@ class Planner:
         try:
             return await self._channel.call(run, Outcome)
         except DisconnectedError as error:
-            if self.monitor.was_stopped or self.progress[run.run_key].running_count > 0:
+            # A run that waits for checks can be what fills the planner, so it must be isolated.
+            is_waiting = self.progress[run.run_key].running_count > 0
+            if self.monitor.was_stopped or (is_waiting and not self.monitor.excessive_bytes):
                 raise InterruptionError(str(error)) from error
             raise
         finally:
