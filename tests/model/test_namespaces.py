@@ -1,4 +1,4 @@
-"""The type `{namespace: NAME, type: TYPE}` of a field."""
+"""The type `{namespace: NAME, type: TYPE}` of a field or a column."""
 
 import json
 
@@ -51,6 +51,27 @@ def test_member_of_an_element_has_a_namespace_or_is_named_so():
 def test_invalid_namespace_is_refused(field_type, message):
     with pytest.raises(InvalidModelError, match=message):
         load_document(create_document(field_type))
+
+
+def create_table_document(column_type):
+    return {"services": {"shop": {"tables": {"t": {"key": "id", "columns": {"c": column_type}}}}}}
+
+
+def test_column_has_a_namespace():
+    model = load_document(create_table_document({"namespace": "orders", "type": "int"})).model
+    assert model.services["shop"].tables["t"].columns["c"] == FieldType("int", namespace="orders")
+
+
+@pytest.mark.parametrize(
+    ("column_type", "message"),
+    [
+        ({"namespace": "messages"}, "cannot have the namespace `messages`"),
+        ({"namespace": "orders", "type": "unique"}, "unique"),
+    ],
+)
+def test_column_with_the_type_of_a_message_is_refused(column_type, message):
+    with pytest.raises(InvalidModelError, match=message):
+        load_document(create_table_document(column_type))
 
 
 @pytest.mark.parametrize("other_fields", [{}, {"note": {"optional": "string"}}])

@@ -55,7 +55,7 @@ pending-status: {model: bugs/races/overwritten_status_variants/pending_overwrite
 provider-reply: {model: bugs/races/deferred_write_weak_retest/second_subscriber_bug, obligation: shop.w/race_freedom}
 read-back-field: {model: bugs/races/shared_row_read_back/scratch_row_read_back_bug, obligation: app.checkout/race_freedom}
 read-skew: {model: bugs/races/stale_projection_variants/skew_beside_ignored_check_bug, obligation: bank.report/race_freedom}
-recorded-miss: {model: bugs/dependencies/repeat_decides_result/resend_gets_duplicate_bug, obligation: orders.place/recoverability}
+recorded-miss: {model: bugs/dependencies/repeat_decides_result/third_crash_bug, obligation: orders.place/recoverability}
 recurring-payment: {model: bugs/lost_work/coarse_key_like_claim/renewal_with_message_identifier_bug, obligation: app.renew/recoverability}
 rejected-job: {model: bugs/lost_work/rejected_job_message/job_message_bug, obligation: cloud.create/recoverability}
 remote-mark: {model: bugs/lost_work/erased_value_variants/remote_claim_bug, obligation: shop.ship/recoverability}
@@ -83,6 +83,7 @@ skipped-stage: {model: bugs/lost_work/later_stage_skips_work/pickup_fee_bug, obl
 split-handlers: {model: bugs/races/handlers_split_by_row/two_handlers_split_by_row_bug, obligation: bill.by_card/race_freedom}
 stale-decision: {model: bugs/races/miss_decides_same_table/ignored_insert_drops_version_bug, obligation: shop.d/race_freedom}
 stale-projection: {model: bugs/races/stale_projection/source_is_external_bug, obligation: shop.b/race_freedom}
+stored-key: {model: bugs/lost_work/stored_value_as_provider_key/initial_cell_bug, obligation: billing.refund/recoverability}
 stored-value: {model: bugs/races/stored_value_variants/writeback_same_table_bug, obligation: shop.interest/race_freedom}
 unclaimed-call: {model: bugs/races/unclaimed_call/cancel_looks_up_booking_bug, obligation: dispatch.book/race_freedom}
 unjoined-sender: {model: bugs/races/serialization_through_adapter/other_field_name_bug, obligation: fleet.flash/serialization, rewrite: use_distinct_fields}

@@ -88,6 +88,17 @@ class KeyAnalysis:
         table = getattr(step, "table", None)
         return frozenset(self._iter_origins(operation, table, operand, set()))
 
+    def map_unassigned_cells(self) -> dict[str, str]:
+        """Return the name of the origin of each column that no step assigns, with its namespace."""
+        columns = {name: table.columns for name, table in self._tables.items()}
+        columns |= {each.poll.table: each.input.fields for each in self._operations if each.poll}
+        return {
+            format_cell(table, column): type_.namespace
+            for table, types in columns.items()
+            for column, type_ in types.items()
+            if (table, column) not in self._assignments
+        }
+
     @functools.cached_property
     def _assignments(self) -> dict[tuple[str, str], list[tuple[Operation, Expression]]]:
         assignments = defaultdict(list)
@@ -172,9 +183,18 @@ class KeyAnalysis:
         if table.initial != "absent":
             yield from (Origin("literal", format_key_literal(value)) for value in literals)
             if not literals:
-                yield Origin("source", f"cell {table_name}.{column}")
+                yield Origin("source", format_cell(table_name, column))
         for operation, value in self._assignments.get((table_name, column), ()):
             yield from self._iter_origins(operation, table_name, value, visited)
+
+
+def format_cell(table: str, column: str) -> str:
+    return f"cell {table}.{column}"
+
+
+def create_field_origin(namespace: str) -> Origin:
+    """Return an origin that can equal any field, unless their namespaces differ."""
+    return Origin("source", f"{_FIELD_PREFIX}value", namespace)
 
 
 def format_key_literal(value: Scalar) -> str:

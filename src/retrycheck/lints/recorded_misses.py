@@ -1,8 +1,8 @@
 """Results that depend on a write or a call, and that are recorded only after it takes effect.
 
 After a crash between the two, the repeat gets another answer, which every attempt then replays. The
-attempts agree, but a caller never hears of the work. `solver.recorded_repeats` finds that for one
-crash, however the answer flows. This lint also covers a resend, an error and a second crash.
+attempts agree, but a caller never hears of the work. `solver.recorded_repeats` finds that in three
+attempts, however the answer flows. This lint follows the data, so it holds for any number.
 """
 
 from collections.abc import Callable, Iterable, Iterator

@@ -84,6 +84,7 @@ from retrycheck.lints.sibling_payments import iter_sibling_payments
 from retrycheck.lints.skews import iter_missed_inserts, iter_read_skews
 from retrycheck.lints.skipped_stages import iter_skipped_stages
 from retrycheck.lints.split_handlers import iter_split_handlers
+from retrycheck.lints.stored_keys import iter_stored_keys
 from retrycheck.lints.stored_values import iter_stored_values
 from retrycheck.lints.tombstones import iter_expiring_tombstones
 from retrycheck.lints.unclaimed_calls import iter_unclaimed_calls
@@ -231,6 +232,7 @@ ANALYSES: tuple[Analysis[Any], ...] = (
         _get_relations,
         Lint("early-call", iter_early_calls),
         Lint("late-copy", iter_late_copies),
+        Lint("stored-key", iter_stored_keys),
     ),
     Analysis(
         _get_relations,

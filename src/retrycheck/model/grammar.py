@@ -250,7 +250,10 @@ TABLE = Record(
     "a table",
     {
         "key": Key(_NAMES, "The key columns.", True),
-        "columns": Key(MappingOf(_COLUMN_TYPE), "The type of each column."),
+        "columns": Key(
+            MappingOf(AnyOf((*_COLUMN_TYPE.alternatives, NAMESPACE_TYPE))),
+            "The type of each column.",
+        ),
         "initial": Key(
             AnyOf((INITIAL, MappingOf(ListOf(Leaf.LITERAL)))),
             "Whether rows exist at the start, or their possible column values. Default: any.",

@@ -78,9 +78,7 @@ def create_arrival(finder: RouteFinder, route: Route, received_key: tuple[Term, 
     channel, has_whole_identity = finder.get_input_channel(name), {*identity} <= {*fields}
     alternatives = _collect_alternatives(profile.get_data_flow(name), route.step_index)
     types = (message.fields[part.name] if type(part) is InputField else None for part in route.key)
-    # The cells of two tables are assumed to differ, as no declaration could say so.
-    table = f"{profile.service.name}.{poll.table}" if (poll := operation.poll) else ""
-    namespaces = tuple(type_.namespace or table if type_ else "" for type_ in types)
+    namespaces = tuple(type_.namespace if type_ else "" for type_ in types)
     members = route, received_key, channel, alternatives, has_whole_identity, is_root, namespaces
     return _ARRIVALS.setdefault(members, Arrival(*members))
 

@@ -24,6 +24,7 @@ class Contributions(NamedTuple):
     `outboxes` has `None` for a direct publish. `forwards` has the publishes of a subscriber that
     only inboxes guard, and `null_tests` each field and subscriber that expects `null`.
     `provider_keys` is by the topic of the input, and `external_keys` has the calls by external.
+    `callers` is by external too, and includes the calls without a key.
     """
 
     senders: Mapping[Channel, dict[str, bool]]
@@ -36,6 +37,7 @@ class Contributions(NamedTuple):
     sends: Mapping[Channel, dict[str, list[SentMessage]]]
     provider_keys: Mapping[str, dict[str, list[ProviderKey]]]
     external_keys: Mapping[str, dict[str, list[ProviderKey]]]
+    callers: Mapping[str, dict[str, bool]]
     upstream_operations: Mapping[Channel, dict[str, list[UpstreamOperation]]]
     forwards: Mapping[str, dict[str, list[Republication]]]
     relays: Mapping[tuple[str, bool], dict[str, list[str]]]
@@ -89,6 +91,7 @@ def _collect_values(profile: ServiceProfile) -> dict[tuple[str, Any], Any]:
         values.update((("tested_words", w), True) for w in _iter_tested_words(profile, name))
         for channel, upstream_operation in iter_upstream_operations(profile, name):
             values["upstream_operations", channel].append(upstream_operation)
+        values.update((("callers", external), True) for external in footprint.externals)
         for key in profile.provider_keys[name]:
             if not key.is_lookup and "." not in key.external:
                 values["external_keys", key.external].append(key)

@@ -118,7 +118,7 @@ class ModelIndex:
             ),
             shared_keys=old.shared_keys,
             compensating_services=parts.compensators,
-            calling_services=parts.external_keys,
+            calling_services=parts.callers,
             sending_services=parts.senders,
             subscribing_services=parts.subscribers,
             subscribers=_update_values(

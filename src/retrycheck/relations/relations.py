@@ -32,7 +32,7 @@ class Relations(NamedTuple):
     `profiles` has the services in normal form.
     `identity_collisions` is by channel and `key_collisions` by topic, and neither has empty values.
     `shared_keys` is by external, and `compensating_services` by callee. `callees` has each
-    operation that calls another. `calling_services` has, by external, those that send it a key.
+    operation that calls another. `calling_services` has, by external, those that use it.
     `fed_channels` has the keys of `upstream_operations`.
     `forwarded_topics` has, by topic, the publishes of its subscribers that only inboxes guard.
     `forwarding_cycles` maps each topic on a cycle of those to its sorted component.

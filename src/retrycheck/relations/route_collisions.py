@@ -172,10 +172,6 @@ def _is_remote(kind: ConflictKind) -> bool:
     return kind.is_root or not kind.is_direct
 
 
-def _is_derived(kind: ConflictKind) -> bool:
-    return not kind.is_root
-
-
 def _describe_origins(send: SentMessage) -> SentMessage:
     """Leave to the routes each field of `send`, as they follow it to all of its sources.
 
@@ -234,6 +230,10 @@ class KeyComparison:
         """Two inputs that meet at an `overwrite` external lose no call."""
         return not kind.is_root or self._external.idempotency == "by_key"
 
+    def _is_counted_in_service(self, kind: ConflictKind) -> bool:
+        """The origins of one service's keys tell only which of its own outside inputs meet."""
+        return not kind.is_root or (self._is_counted(kind) and not kind.is_direct)
+
     def _iter_partners(self, index: int) -> Iterator[int]:
         for other in self._partners[index]:
             spend_work()
@@ -291,9 +291,8 @@ class KeyComparison:
             other = self._calls[partner]
             can_repeat = own.values.keys() == other.values.keys()
             can_repeat &= not (own.required or other.required)
-            # The origins of one service's keys already tell which of its outside inputs meet.
             services = {get_service_name(self._keys[each].operation) for each in (index, partner)}
-            is_counted = self._is_counted if len(services) > 1 else _is_derived
+            is_counted = self._is_counted if len(services) > 1 else self._is_counted_in_service
             if any(
                 flow.can_conflict(origins[index][name], origins[partner][name], is_counted)
                 for name in (own.values if can_repeat else [None])

@@ -786,6 +786,17 @@ LINT_TEXTS = {
         "the read to the write. Publish a value through an `outbox`, in the transaction that "
         "writes it. If an external's answer never changes, mark the call `bookkeeping`.",
     ),
+    "stored-key": LintText(
+        ("recoverability",),
+        "A provider key or a sent identity has a column that no step assigns, or a result that its "
+        "call does not generate. That value can equal one that another step sends for other work.",
+        "A refund reads the payment's identifier from a row, and sends it as the key. The provider "
+        "takes it for a repeat of the capture.",
+        "Put a literal into each key. If the values never coincide, give the column and the other "
+        "field each its own `{namespace: NAME}`, or list the result in `unique_results`.",
+        "Both steps have the same names and literals in `values`, neither is `required`, and each "
+        "part of both keys has one namespace.",
+    ),
     "stored-value": LintText(
         ("race_freedom",),
         "A value is computed from a cell, and stored or sent. Another operation writes it back "

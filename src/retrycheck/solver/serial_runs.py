@@ -13,7 +13,7 @@ from retrycheck.slices.searches import ScenarioSearch
 from retrycheck.slices.slices import Slice
 from retrycheck.solver.activities import Activity, is_read_only, is_write_committed
 from retrycheck.solver.attempts import Attempt, ExecutionEncoding
-from retrycheck.solver.choices import FreeChooser
+from retrycheck.solver.choices import FreeChooser, Mode
 from retrycheck.solver.problems import Problem
 from retrycheck.solver.scenarios import FreeScenario
 from retrycheck.symbolic.budgets import Budget
@@ -23,7 +23,9 @@ from retrycheck.symbolic.statements import is_row_changed
 from retrycheck.symbolic.terms import FALSE, TRUE, Term
 from retrycheck.symbolic.values import NULL, Formulas, Key, NamedValues, SymbolicValue, find_part
 
-_CALL_FAULT_KINDS = ("is_transient", "is_lost", "is_reply_lost")
+_FAULT_KINDS = (
+    "is_transient", "is_lost", "is_reply_lost", "is_resent", "raises_before", "raises_after",
+)  # fmt: skip
 
 
 class Output(NamedTuple):
@@ -48,7 +50,7 @@ class _SharedChooser(FreeChooser):
         self.can_crash = False
 
     def choose(self, site: Site, outcomes: Sequence[str]) -> Term:
-        if site.kind in _CALL_FAULT_KINDS:
+        if site.kind in _FAULT_KINDS:
             return super().choose(site, outcomes) if self.can_crash else FALSE
         if site not in self._choices:
             self._choices[site] = super().choose(site, outcomes)
@@ -86,20 +88,24 @@ class SerialRuns:
         crash_index: int = -1,
         fault_index: int = -1,
         lag_index: int = -1,
+        faulty_count: int = 0,
     ) -> list[Activity]:
         """Return one attempt for each of `input_indexes`.
 
         The one at `crash_index` can crash, or fail after a fault of a call that does work. That at
         `fault_index` can also continue after such a fault. The `lagging` reads of the one at
-        `lag_index` return the initial rows.
+        `lag_index` return the initial rows. The first `faulty_count` attempts can meet and handle
+        every fault, also a resend and an error of the database.
         """
         encoding, terms = ExecutionEncoding(self.scenario), self.terms
         for phase, index in enumerate(input_indexes):
-            self._choosers[index].can_crash = phase in (crash_index, fault_index)
+            is_faulty = phase < faulty_count
+            self._choosers[index].can_crash = is_faulty or phase in (crash_index, fault_index)
             timeline = encoding.add_timeline(index, TRUE, phase=phase, is_alone=True)
             attempt_type = _LaggingAttempt if phase == lag_index else Attempt
-            run = attempt_type(encoding, index, "baseline", timeline, self._choosers[index]).run
-            for send in run.sends if phase != fault_index else ():
+            mode: Mode = "faulty" if is_faulty else "baseline"
+            run = attempt_type(encoding, index, mode, timeline, self._choosers[index]).run
+            for send in () if is_faulty or phase == fault_index else run.sends:
                 has_fault = terms.disjoin(send.is_timed_out, send.is_transient)
                 encoding.exclude(send.event.condition, has_fault, -run.is_failed)
         self._encodings.append(encoding)

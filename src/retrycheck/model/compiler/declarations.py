@@ -8,7 +8,6 @@ from retrycheck.model.compiler.field_types import (
     compile_column_value,
     compile_field_type,
     compile_list_type,
-    compile_type,
     read_typed_names,
 )
 from retrycheck.model.declarations import External, FieldType, Message, Table
@@ -89,9 +88,13 @@ def compile_table(reader: NodeReader, node: Node) -> tuple[Table, dict[str, Fiel
     for name, item in key.items():
         reader.check_identifier(name, item, "a column")
     columns = {
-        name: compile_type(reader, item, grammar.COLUMN_KINDS)
+        name: compile_field_type(reader, item, grammar.COLUMN_KINDS)
         for name, item in read_typed_names(reader, entries.get("columns"), "column").items()
     }
+    for name in (name for name, type_ in columns.items() if type_.is_message_identifier):
+        message = f"the column `{name}` cannot have the namespace `messages`"
+        hint = "give it a namespace of its own"
+        reader.report(get_entries(entries["columns"])[name], "invalid-value", message, hint)
     key_types = {name: columns.pop(name) for name in key if name in columns}
     for name, key_type in key_types.items():
         if key_type.optional:

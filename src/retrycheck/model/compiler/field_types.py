@@ -46,7 +46,7 @@ def read_typed_names(reader: NodeReader, node: Node | None, noun: str) -> dict[s
 
 
 def compile_field_type(reader: NodeReader, node: Node, kinds: grammar.Choice) -> FieldType:
-    """Unlike a column, a field or a member of a list's elements can have a `namespace`."""
+    """A field, a column or a member of a list's elements can have a `namespace`."""
     if "namespace" not in get_entries(node):
         return compile_type(reader, node, kinds)
     entries = reader.read_record(node, grammar.NAMESPACE_TYPE)
@@ -75,8 +75,8 @@ def compile_type(reader: NodeReader, node: Node, kinds: grammar.Choice) -> Field
         message = "`list_of` is allowed only as the whole type of a field"
         hint = "keep the elements in a table of their own; an absent list is an empty one"
     elif "namespace" in node.entries:
-        message = "`namespace` is allowed only as the whole type of a field or a member"
-        hint = "write `{namespace: orders, type: {optional: string}}`; a column takes none"
+        message = "`namespace` is allowed only as the whole type of a field, column or member"
+        hint = "write `{namespace: orders, type: {optional: string}}`"
     reader.report(node, "invalid-value", message, hint)
     return _PLAIN_TYPES["string"]
 

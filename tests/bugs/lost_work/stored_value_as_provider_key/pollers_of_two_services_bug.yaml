@@ -1,0 +1,23 @@
+# The pollers of two services send the number of their row as the key.
+# expect billing.charge/recoverability: not_proven
+externals:
+  psp: {idempotency: by_key, once_per: step}
+services:
+  billing:
+    tables:
+      charges: {key: id, columns: {is_sent: bool}}
+    operations:
+      charge:
+        poll: {table: charges, where: not row.is_sent}
+        steps:
+          - {call: psp, key: input.id, values: {action: charge}}
+          - {update: charges, key: input.id, set: {is_sent: true}}
+  returns:
+    tables:
+      refunds: {key: id, columns: {is_sent: bool}}
+    operations:
+      refund:
+        poll: {table: refunds, where: not row.is_sent}
+        steps:
+          - {call: psp, key: input.id, values: {action: refund}}
+          - {update: refunds, key: input.id, set: {is_sent: true}}

@@ -1,0 +1,24 @@
+# The column holds other identifiers than the field.
+# expect billing.refund/recoverability: proven
+topics:
+  captures: {fields: {payment_id: {namespace: payments}}, identity: payment_id}
+  returns: {fields: {return_id: string}, identity: return_id}
+externals:
+  psp: {idempotency: by_key, once_per: step}
+services:
+  billing:
+    tables:
+      returns: {key: return_id, columns: {payment_id: {namespace: refunds}}, initial: present}
+    operations:
+      capture:
+        subscribe: captures
+        steps: {call: psp, key: input.payment_id, values: {action: capture}}
+      refund:
+        subscribe: returns
+        steps:
+          - {read: returns, key: input.return_id, as: found}
+          - {call: psp, key: found.payment_id, values: {action: refund}}
+runtime:
+  operations:
+    billing.capture: {routing: round_robin, delivery: at_least_once}
+    billing.refund: {routing: round_robin, delivery: at_least_once}
