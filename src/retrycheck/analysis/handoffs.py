@@ -1,9 +1,9 @@
 """The steps by which an operation hands work on: a call of a request, and the insert of a job.
 
-A job table is one into which others than its pollers only insert.
+A job is a row that a poller selects as it is inserted.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -48,7 +48,7 @@ class HandoffSummary(NamedTuple):
 
 def summarize_handoffs(service: Service) -> dict[str, HandoffSummary]:
     """`service` is in normal form, so no `let` names a field that a step passes on."""
-    pollers = map_job_pollers(service.operations.values(), service.tables)
+    pollers = [each for each in service.operations.values() if each.poll]
     return {
         name: HandoffSummary(
             replace(operation, steps=()),
@@ -59,47 +59,38 @@ def summarize_handoffs(service: Service) -> dict[str, HandoffSummary]:
     }
 
 
-def map_job_pollers(
-    operations: Collection[Operation], tables: Mapping[str, Table]
-) -> dict[str, list[Operation]]:
-    """Return the pollers of each job table. `operations` has each writer of its table."""
-    pollers: dict[str, list[Operation]] = {}
-    for operation in operations:
-        if operation.poll and tables[operation.poll.table].role is None:
-            pollers.setdefault(operation.poll.table, []).append(operation)
-    for operation in operations if pollers else ():
-        for write in (step for step in iter_steps(operation.steps) if isinstance(step, Write)):
-            is_poller = operation.poll is not None and operation.poll.table == write.table
-            if is_poller == (isinstance(write, Insert) and write.on_conflict != "update"):
-                pollers.pop(write.table, None)
-    return pollers
-
-
 def map_inserted_row(insert: Insert, table: Table) -> dict[str, Expression]:
     omitted: dict[str, Expression] = dict.fromkeys(table.columns, Constant(None))
     return omitted | insert.values | dict(zip(table.key, insert.key, strict=True))
 
 
 def _iter_handoffs(
-    service: Service, operation: Operation, pollers: dict[str, list[Operation]]
+    service: Service, operation: Operation, pollers: list[Operation]
 ) -> Iterator[Handoff]:
     for step in iter_steps(operation.steps):
         if isinstance(step, Call) and step.calls_operation:
             yield _create_handoff(get_data_flow(operation), step, step.target, step.values)
-        elif isinstance(step, Insert) and step.table in pollers:
-            row = map_inserted_row(step, service.tables[step.table])
-            for poller in (each for each in pollers[step.table] if selects_new_row(each, row)):
+        for poller in pollers if isinstance(step, Insert) else ():
+            if poller is not operation and (row := map_job(step, poller, service.tables)):
                 yield _create_handoff(get_data_flow(operation), step, poller.name, row)
 
 
-def selects_new_row(poller: Operation, row: dict[str, Expression]) -> bool:
-    """A sweeper, which waits for `expired()`, gets only the rows that no other step has ended."""
-    where = (poller.poll and poller.poll.where) or Constant(True)
+def map_job(
+    step: Step, poller: Operation, tables: Mapping[str, Table]
+) -> dict[str, Expression] | None:
+    """Return the row of `step` if that inserts a job of `poller`.
+
+    A sweeper, which waits for `expired()`, gets only the rows that no other step has ended.
+    """
+    if not (isinstance(step, Insert) and poller.poll and poller.poll.table == step.table):
+        return None
+    row, where = map_inserted_row(step, tables[step.table]), poller.poll.where or Constant(True)
     known: dict[Expression, Scalar] = {
         RowColumn(name): value.value for name, value in row.items() if isinstance(value, Constant)
     }
-    is_selected = decide_condition(get_data_flow(poller), where, known)
-    return Expired() not in iter_nodes([where]) if is_selected is None else is_selected
+    if (is_selected := decide_condition(get_data_flow(poller), where, known)) is None:
+        is_selected = Expired() not in iter_nodes([where])
+    return row if is_selected and tables[step.table].role is None else None
 
 
 def _create_handoff(
@@ -117,3 +108,10 @@ def _create_handoff(
     conditions = (b.condition if is_true else Unary("not", b.condition) for b, is_true in tests)
     type_filter = next((branch for branch, _ in tests if branch.note == FILTER_NOTE), None)
     return Handoff(step.index, target, values, tuple(conditions), type_filter)
+
+
+def mark_job_step(table: str, step: Step) -> Step:
+    """A poller's write of its own `table` only ends the job, as an acknowledgement does."""
+    if isinstance(step, Write) and step.table == table:
+        return replace(step, bookkeeping=True)
+    return step

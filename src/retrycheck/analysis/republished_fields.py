@@ -68,10 +68,22 @@ def iter_republications(operation: Operation, flow: DataFlow) -> Iterator[Republ
 
 
 def list_relay_targets(flow: DataFlow) -> list[str]:
-    """Return the topics of a subscriber whose only work is to publish, or else none."""
+    """Return the topics to which a subscriber passes its message on.
+
+    Beside other work, that is a publish of its fields which only an inbox can stop.
+    """
     work = list(filter(is_marked_as_work, flow.steps))
-    topics = [step.topic for step in work if isinstance(step, Publish)]
-    return topics if len(topics) == len(work) else []
+    publishes = [step for step in work if isinstance(step, Publish)]
+    is_only_work = len(publishes) == len(work)
+    return [each.topic for each in publishes if is_only_work or _passes_fields(flow, each)]
+
+
+def _passes_fields(flow: DataFlow, publish: Publish) -> bool:
+    values = list(map(flow.resolve_binding, publish.values.values()))
+    fields = ["", *flow.collect_fields(values)]
+    return all(isinstance(value, Constant | Fresh | InputField) for value in values) and bool(
+        _list_admitted_fields(flow, _list_guards(flow, publish), fields)
+    )
 
 
 def _list_guards(flow: DataFlow, publish: Publish) -> list[Step]:

@@ -20,14 +20,21 @@ from retrycheck.model.steps import (
     Insert,
     Lookup,
     PrefixRead,
+    Return,
     Step,
     TableStatement,
     Update,
     Write,
     get_expressions,
     get_step_target,
+    iter_steps,
 )
-from retrycheck.model.type_channels import get_origin, is_forwarded, remove_type_suffixes
+from retrycheck.model.type_channels import (
+    FILTERED_STATUS,
+    get_origin,
+    is_forwarded,
+    remove_type_suffixes,
+)
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.skipped_work import can_do_work
@@ -104,9 +111,11 @@ def _iter_shared_marks(
 
 
 def _is_same_request(profile: ServiceProfile, name: str, peer: str) -> bool:
-    """Equal copies of one callee get one input twice, which its `idempotency` covers."""
+    """Equal copies of one callee get one input twice. Its caller can act on a second status."""
     own, other = (profile.service.operations[each].steps for each in (name, peer))
-    return remove_type_suffixes(name) == remove_type_suffixes(peer) and own == other
+    statuses = {step.status for step in iter_steps(own) if isinstance(step, Return)}
+    is_same = remove_type_suffixes(name) == remove_type_suffixes(peer) and own == other
+    return is_same and statuses <= {"ok", FILTERED_STATUS}
 
 
 def _iter_shared_targets(profile: ServiceProfile, flow: DataFlow, peer: DataFlow) -> Iterator[str]:

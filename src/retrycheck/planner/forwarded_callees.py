@@ -8,16 +8,22 @@ subscriber as a suffix. The jobs that another operation inserts are messages of 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Set
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from retrycheck.analysis.footprints import Channel
-from retrycheck.analysis.handoffs import HandoffSummary, map_inserted_row, summarize_handoffs
+from retrycheck.analysis.handoffs import (
+    HandoffSummary,
+    map_inserted_row,
+    mark_job_step,
+    summarize_handoffs,
+)
 from retrycheck.model.declarations import Message, Model, Operation, Service
 from retrycheck.model.linking.indexes import update_entries
 from retrycheck.model.rewriting import remove_steps
-from retrycheck.model.steps import Insert, Publish, Step, Write, iter_steps, map_steps
+from retrycheck.model.steps import Insert, Publish, Step, iter_steps, map_steps
 from retrycheck.model.type_channels import get_origin, remove_type_suffixes
 from retrycheck.planner.folded_statements import get_folded_service
 from retrycheck.planner.forwarding_calls import (
@@ -195,13 +201,15 @@ def _convert_service(model: Model, service: Service, rewrite: _Rewrite) -> Servi
     job_tables = {poll.table for name in removed if (poll := service.operations[name].poll)}
     tables, counts = dict(service.tables), dict(service.counts)
     for name in job_tables:
-        tables[name] = replace(tables[name], initial="any", initial_values={}, bookkeeping=True)
+        tables[name] = replace(tables[name], initial="any", initial_values={})
     published = {each.origin.topic for each in rewrite.copies if not each.sender}
 
     def convert_operation(name: str, operation: Operation) -> Operation:
         steps = remove_steps(operation.steps, rewrite.removed_steps.get(name, ()))
-        if job_tables:
-            steps = map_steps(steps, lambda s: _convert_job_step(service, job_tables, published, s))
+        if operation.poll and operation.name in removed:
+            steps = map_steps(steps, partial(mark_job_step, operation.poll.table))
+        if published:
+            steps = map_steps(steps, partial(_publish_job, service, published))
         return operation if steps == operation.steps else replace(operation, steps=steps)
 
     operations = {
@@ -231,15 +239,11 @@ def _convert_service(model: Model, service: Service, rewrite: _Rewrite) -> Servi
     )
 
 
-def _convert_job_step(
-    service: Service, job_tables: Set[str], published: Set[str | None], step: Step
-) -> Step:
-    """The insert of a job becomes a publish, and the statements of its poller are no work."""
-    if not isinstance(step, Write) or step.table not in job_tables:
+def _publish_job(service: Service, topics: Set[str | None], step: Step) -> Step:
+    if not isinstance(step, Insert):
         return step
-    topic = format_job_topic(service.name, step.table)
-    if not isinstance(step, Insert) or topic not in published:
-        return replace(step, bookkeeping=True)
+    if (topic := format_job_topic(service.name, step.table)) not in topics:
+        return step
     return Publish(
         step.index,
         topic,

@@ -28,7 +28,12 @@ from retrycheck.model.rewriting import (
     substitute_operands,
 )
 from retrycheck.model.steps import If, Let, Read, Return, Step, map_steps
-from retrycheck.model.type_channels import add_type_suffix, remove_type_suffixes
+from retrycheck.model.type_channels import (
+    FILTERED_STATUS,
+    add_type_suffix,
+    remove_excluded_steps,
+    remove_type_suffixes,
+)
 from retrycheck.schema.edits import Edit
 
 _PREFIX_LENGTH = 3
@@ -115,6 +120,7 @@ def convert_callee(callee: Operation, forwarding: Forwarding) -> tuple[Operation
     identity = tuple(map(InputField, origin.input.identity))
     read = Read(NO_INDEX, table, identity, binding=_SENT_VALUES) if columns else Let(NO_INDEX, ())
     steps = map_steps(callee.steps, lambda step: substitute_operands(step, fields))
+    steps = remove_excluded_steps(steps)
     steps = renumber_steps((*_create_guard(forwarding), read, *steps))[0]
     copy = replace(
         origin,
@@ -139,7 +145,7 @@ def _create_guard(forwarding: Forwarding) -> tuple[Step, ...]:
         return (Let(NO_INDEX, ()),) * 2
     if forwarding.type_filter and len(forwarding.conditions) == 1:
         return map_steps((forwarding.type_filter,), lambda step: replace(step, index=NO_INDEX))
-    ending = Return(NO_INDEX, "filtered", rejected=True)
+    ending = Return(NO_INDEX, FILTERED_STATUS, rejected=True)
     return (If(NO_INDEX, Unary("not", join_conditions(forwarding.conditions)), (ending,)),)
 
 

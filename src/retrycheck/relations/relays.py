@@ -1,4 +1,4 @@
-"""The topics that carry one message, because a subscriber only publishes it again."""
+"""The topics that carry one message, because a subscriber publishes it again."""
 
 from collections.abc import Collection
 

@@ -9,12 +9,12 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from retrycheck.analysis.data_flows import get_data_flow
-from retrycheck.analysis.handoffs import map_inserted_row, map_job_pollers, selects_new_row
+from retrycheck.analysis.handoffs import map_job, mark_job_step
 from retrycheck.lints.repeated_work import list_marks
 from retrycheck.model.declarations import FieldType, Message, Operation
 from retrycheck.model.expressions import Constant, Expression, InputField
 from retrycheck.model.rewriting import substitute_operands
-from retrycheck.model.steps import Insert, Step, Write, iter_steps, map_steps
+from retrycheck.model.steps import Step, iter_steps, map_steps
 from retrycheck.slices.slices import Slice
 
 
@@ -23,16 +23,12 @@ def iter_job_slices(slice_: Slice) -> Iterator[Slice]:
     poller, poll = slice_.operation, slice_.operation.poll
     if poll is None or slice_.goal.property != "recoverability":
         return
-    if poll.table not in map_job_pollers((poller, *slice_.peers), slice_.tables):
-        return
     table = slice_.tables[poll.table]
     tables = slice_.tables | {poll.table: replace(table, initial="any", initial_values={})}
     for inserter in slice_.peers:
         for insert in iter_steps(inserter.steps):
-            if not (isinstance(insert, Insert) and insert.table == poll.table):
-                continue
-            row = map_inserted_row(insert, table)
-            if selects_new_row(poller, row) and _runs_for_each_input(slice_, inserter, insert):
+            row = map_job(insert, poller, slice_.tables)
+            if row and _runs_for_each_input(slice_, inserter, insert):
                 operation = _convert_poller(poller, inserter, row)
                 peers = (replace(each, poll=None) for each in slice_.peers if each is not inserter)
                 yield replace(
@@ -45,7 +41,7 @@ def iter_job_slices(slice_: Slice) -> Iterator[Slice]:
                 )
 
 
-def _runs_for_each_input(slice_: Slice, inserter: Operation, insert: Insert) -> bool:
+def _runs_for_each_input(slice_: Slice, inserter: Operation, insert: Step) -> bool:
     """A row with a coarser key, such as that of an order, can admit one job for each entity."""
     flow, message = get_data_flow(inserter), inserter.input
     requirement = inserter.requirements.get("idempotency")
@@ -76,11 +72,6 @@ def _convert_poller(
             case _:
                 fields[column] = FieldType("unique") if field_type.kind == "string" else field_type
 
-    def convert_step(step: Step) -> Step:
-        step = substitute_operands(step, values)
-        is_own = isinstance(step, Write) and step.table == table
-        return replace(step, bookkeeping=True) if is_own else step
-
     requirements = {
         name: each
         for name, each in poller.requirements.items()
@@ -89,7 +80,9 @@ def _convert_poller(
     return replace(
         poller,
         input=Message(fields, tuple(names.values())),
-        steps=map_steps(poller.steps, convert_step),
+        steps=map_steps(
+            poller.steps, lambda s: mark_job_step(table, substitute_operands(s, values))
+        ),
         requirements=requirements,
         poll=None,
     )
