@@ -36,6 +36,7 @@ class Handoff(NamedTuple):
     values: dict[str, Expression]
     conditions: tuple[Expression, ...]
     type_filter: If | None
+    is_work: bool
 
 
 class HandoffSummary(NamedTuple):
@@ -107,7 +108,8 @@ def _create_handoff(
     ]
     conditions = (b.condition if is_true else Unary("not", b.condition) for b, is_true in tests)
     type_filter = next((branch for branch, _ in tests if branch.note == FILTER_NOTE), None)
-    return Handoff(step.index, target, values, tuple(conditions), type_filter)
+    is_work = not (isinstance(step, Call) and step.bookkeeping)
+    return Handoff(step.index, target, values, tuple(conditions), type_filter, is_work)
 
 
 def mark_job_step(table: str, step: Step) -> Step:

@@ -20,17 +20,14 @@ from retrycheck.model.steps import (
     Insert,
     Lookup,
     PrefixRead,
-    Return,
     Step,
     TableStatement,
     Update,
     Write,
     get_expressions,
     get_step_target,
-    iter_steps,
 )
 from retrycheck.model.type_channels import (
-    FILTERED_STATUS,
     get_origin,
     is_forwarded,
     remove_type_suffixes,
@@ -96,8 +93,6 @@ def _iter_shared_marks(
         # The steps of one subscriber order its callees, or choose among them.
         if get_origin(peer) == get_origin(name) or not (is_forwarded(name) or is_forwarded(peer)):
             continue
-        if _is_same_request(profile, name, peer):
-            continue
         tables = set(_iter_shared_targets(profile, flow, profile.get_data_flow(peer)))
         for work in (step for step in flow.steps if can_do_work(step, relations.externals)):
             for table in sorted(each for each in tables if is_guarded_by(flow, work, each)):
@@ -108,14 +103,6 @@ def _iter_shared_marks(
                     "handler a row of its own, or let one of the two send the input of the other."
                 )
                 yield Hazard(name, "owns_marks", target, reason)
-
-
-def _is_same_request(profile: ServiceProfile, name: str, peer: str) -> bool:
-    """Equal copies of one callee get one input twice. Its caller can act on a second status."""
-    own, other = (profile.service.operations[each].steps for each in (name, peer))
-    statuses = {step.status for step in iter_steps(own) if isinstance(step, Return)}
-    is_same = remove_type_suffixes(name) == remove_type_suffixes(peer) and own == other
-    return is_same and statuses <= {"ok", FILTERED_STATUS}
 
 
 def _iter_shared_targets(profile: ServiceProfile, flow: DataFlow, peer: DataFlow) -> Iterator[str]:

@@ -41,8 +41,6 @@ from retrycheck.schema.edits import Edit
 from retrycheck.schema.facts import FactPath, FactValue, KeyFields
 
 FILTER_NOTE = "`messages` does not list its type"
-# The status with which the copy of a callee skips a message that does not reach it.
-FILTERED_STATUS = "filtered"
 # It encloses the type in a generated name. No declared name has an unprintable character.
 _DELIMITER = "\x1f"
 _TYPE_SUFFIX = re.compile(f"{_DELIMITER}([^{_DELIMITER}]*){_DELIMITER}")

@@ -29,7 +29,6 @@ from retrycheck.model.rewriting import (
 )
 from retrycheck.model.steps import If, Let, Read, Return, Step, map_steps
 from retrycheck.model.type_channels import (
-    FILTERED_STATUS,
     add_type_suffix,
     remove_excluded_steps,
     remove_type_suffixes,
@@ -79,7 +78,8 @@ def iter_forwardings(
         is_copied = is_job or outer is not found[0]
         yield from [outer] * is_copied
         for handoff in get_summary(outer.target).handoffs:
-            if handoff.target in visited or not get_summary(handoff.target).is_worker:
+            is_work = handoff.is_work and get_summary(handoff.target).is_worker
+            if handoff.target in visited or not is_work:
                 continue
             visited.add(handoff.target)
             values = {n: replace_operands(v, outer.fields) for n, v in handoff.values.items()}
@@ -145,7 +145,7 @@ def _create_guard(forwarding: Forwarding) -> tuple[Step, ...]:
         return (Let(NO_INDEX, ()),) * 2
     if forwarding.type_filter and len(forwarding.conditions) == 1:
         return map_steps((forwarding.type_filter,), lambda step: replace(step, index=NO_INDEX))
-    ending = Return(NO_INDEX, FILTERED_STATUS, rejected=True)
+    ending = Return(NO_INDEX, "filtered", rejected=True)
     return (If(NO_INDEX, Unary("not", join_conditions(forwarding.conditions)), (ending,)),)
 
 
