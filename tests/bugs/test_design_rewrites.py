@@ -56,6 +56,10 @@ PINNED_NAMES = {
         "job_before_status_bug"
     ),
     "queue_messages_with_flag": "inbox_keyed_by_order_bug two_owners_decide_bug",
+    "queue_messages_with_purge": "credit_net_of_fee_bug coarse_flag_on_parent_bug",
+    "forward_through_working_subscriber": "subscriber_rereads_bug two_owners_decide_bug",
+    "forward_merged_jobs": "two_consumers_pay_invoice_bug",
+    "queue_merged_jobs": "toggle_on_two_topics_bug",
     "queue_requests": "inbox_in_callee_bug expiry_poller_overtakes_message_bug",
     "replace_topics_by_jobs": "routes_local_and_event_bug old_timer_releases_new_hold_bug",
     "replace_topics_by_requests": "batch_summed_by_subscriber_bug",
@@ -64,7 +68,23 @@ PINNED_NAMES = {
         "erased_by_subscriber_bug null_key_tested_elsewhere/forwarding_publisher_bug"
     ),
 }
-OPEN_MERGED_NAMES = ("worker_inserts_late_bug",)
+# The models that a rewrite still proves.
+OPEN_NAMES = {
+    "merge_jobs_behind_audit": "worker_inserts_late_bug",
+    "merge_jobs_beside_other_selector": "two_topics_during_migration_bug claim_released_early_bug",
+    "forward_through_working_subscriber": "cancellation_overtakes_own_job_bug unordered_job_bug",
+    "forward_merged_jobs": "order_status_two_topics_rank_bug",
+    "queue_merged_jobs": (
+        "job_before_row_bug job_before_status_bug inbox_two_topics_bug one_event_two_topics_bug "
+        "unique_fields_of_two_topics_bug shared_ledger_key_bug two_statuses_behind_inboxes_bug"
+    ),
+    "queue_messages": (
+        "cursor_publish_bug subscriber_overtakes_call/no_shared_table_bug early_flag_branch_bug "
+        "subscriber_overtakes_call/other_column_bug bug_provider_key control_provider_key"
+    ),
+}
+# The inbox before a queue ends this cycle.
+REPAIRED_BY_QUEUE = "endless_forwarding"
 
 
 def find_case_path(name):
@@ -75,9 +95,12 @@ def find_case_path(name):
 def iter_parameters():
     for rewrite, names in PINNED_NAMES.items():
         pinned = list(map(find_case_path, names.split()))
+        is_queued = rewrite.startswith("queue_messages")
+        excluded = OPEN_NAMES.get("queue_messages" if is_queued else rewrite, "").split()
+        excluded += [REPAIRED_BY_QUEUE] * rewrite.startswith("queue")
         for path in list_case_paths() if IS_LONG_MODE else pinned:
             is_faulty = list_faulty_obligations(read_expected_verdicts(path), FAULTY_VERDICTS)
-            is_open = rewrite == "merge_jobs_behind_audit" and path.stem in OPEN_MERGED_NAMES
+            is_open = any(path.match(f"{name}.yaml") for name in excluded)
             if is_faulty and not is_open and "no_answer" not in path.parts:
                 name = f"{rewrite}-{path.parent.name}/{path.stem}"
                 yield pytest.param(rewrite, path, path in pinned, id=name)
@@ -102,7 +125,10 @@ def test_design_hides_no_fault(rewrite, path, is_pinned):
         assert is_wholly_proven(read_case(path))
 
 
-@pytest.mark.xfail(strict=True, reason="Jobs whose steps do not meet get no search of their own.")
-@pytest.mark.parametrize("name", OPEN_MERGED_NAMES)
-def test_jobs_that_meet_elsewhere_hide_no_fault(name):
-    assert not is_wholly_proven(rewrite_case("merge_jobs_behind_audit", find_case_path(name)))
+@pytest.mark.xfail(strict=True, reason="No form of the model shows these faults to their checks.")
+@pytest.mark.parametrize(
+    ("rewrite", "name"),
+    [(rewrite, name) for rewrite, names in OPEN_NAMES.items() for name in names.split()],
+)
+def test_design_hides_no_open_fault(rewrite, name):
+    assert not is_wholly_proven(rewrite_case(rewrite, find_case_path(name)))

@@ -298,3 +298,35 @@ def merge_jobs_beside_other_selector(case):
     service["operations"] = {"record": {"subscribe": "merged_x", "steps": branch}}
     facts = case.document.setdefault("runtime", {}).setdefault("operations", {})
     facts["AAA.record"] = {"delivery": "at_least_once"}
+
+
+def queue_messages_with_purge(case):
+    """Like `queue_messages_with_flag`, with a request that deletes a finished job."""
+    queue_messages_with_flag(case)
+    request = {"fields": {"job_number": "string"}, "identity": "job_number"}
+    for service in case.list_services():
+        for table in (each for each in service.get("tables", {}) if each.startswith("jobs_of_")):
+            delete = {"delete": table, "key": "input.job_number", "where": "row.is_run"}
+            steps = [delete | {"bookkeeping": True}]
+            service["operations"][f"purge_{table}"] = {"request": request, "steps": steps}
+
+
+def _merge_subscribers(case):
+    if not merge_handlers_by_field(case):
+        return False
+    for operation in case.list_operations():
+        if operation.get("subscribe") == {"topic": "merged_x"}:
+            operation["subscribe"] = "merged_x"
+    return bool(case.list_blocks())
+
+
+def forward_merged_jobs(case):
+    """Like `forward_after_work`, but the request chooses among several jobs by a field."""
+    if _merge_subscribers(case):
+        forward_after_work(case)
+
+
+def queue_merged_jobs(case):
+    """Like `queue_messages`, but the poller chooses among several jobs by a column."""
+    if _merge_subscribers(case):
+        queue_messages(case)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from retrycheck.analysis.data_flows import DataFlow, get_data_flow, is_marked_as_work
 from retrycheck.analysis.footprints import is_input_function
 from retrycheck.analysis.reachability import collect_reached_steps, decide_condition
+from retrycheck.analysis.selectors import Selector, find_selector
 from retrycheck.model.declarations import Operation, Service, Table
 from retrycheck.model.expressions import (
     Constant,
@@ -45,6 +46,7 @@ class HandoffSummary(NamedTuple):
     operation: Operation
     handoffs: tuple[Handoff, ...]
     is_worker: bool
+    selector: Selector | None
 
 
 def summarize_handoffs(service: Service) -> dict[str, HandoffSummary]:
@@ -55,9 +57,17 @@ def summarize_handoffs(service: Service) -> dict[str, HandoffSummary]:
             replace(operation, steps=()),
             tuple(_iter_handoffs(service, operation, pollers)),
             not operation.input.lists and any(map(is_marked_as_work, iter_steps(operation.steps))),
+            _find_receiver_selector(operation),
         )
         for name, operation in service.operations.items()
     }
+
+
+def _find_receiver_selector(operation: Operation) -> Selector | None:
+    if operation.topic:
+        return None
+    selector = find_selector(replace(operation, poll=None), get_data_flow(operation))
+    return selector if selector and (operation.poll or selector.has_meeting_jobs) else None
 
 
 def map_inserted_row(insert: Insert, table: Table) -> dict[str, Expression]:

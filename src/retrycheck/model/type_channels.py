@@ -63,7 +63,7 @@ def is_forwarded(name: str) -> bool:
 
 def get_origin(name: str) -> str:
     """Return the subscriber for which `name` is a callee's copy, or else `name`."""
-    return name.removeprefix(remove_type_suffixes(name))[1:-1] if is_forwarded(name) else name
+    return _TYPE_SUFFIX.findall(name)[-1] if is_forwarded(name) else name
 
 
 def format_type_suffixes(text: str) -> str:
@@ -203,7 +203,7 @@ def specialize_expression(handler: Operation, message: Message, value: Expressio
     """Convert `value`, an expression of the receiver of `message` that `handler` was built from."""
     selector: Expression = InputField(_find_selector(message))
     known = {selector: _get_selector_value(message, get_message_type(handler))}
-    value = _fold_constants(value, known)
+    value = fold_constants(value, known)
     defined = {name for step in iter_steps(handler.steps) for name in list_bound_names(step)}
     return _remove_undefined(value, handler.input, defined)
 
@@ -287,12 +287,12 @@ def _specialize_block(
         if isinstance(step, Let):
             bindings = []
             for name, written in step.bindings:
-                bindings.append((name, value := _fold_constants(written, known)))
+                bindings.append((name, value := fold_constants(written, known)))
                 if isinstance(value, Constant):
                     known[Binding(name)] = value
             result.append(replace(step, bindings=tuple(bindings)))
             continue
-        step = map_expressions(step, lambda value: _fold_constants(value, known))
+        step = map_expressions(step, lambda value: fold_constants(value, known))
         if isinstance(step, If) and isinstance(step.condition, Constant):
             blocks = [step.then_steps, step.else_steps]
             skipped = int(step.condition.value is True)
@@ -309,15 +309,15 @@ def _build_placeholders(steps: tuple[Step, ...]) -> tuple[Step, ...]:
     return tuple(Let(step.index, ()) for step in iter_steps(steps))
 
 
-def _fold_constants(value: Expression, known: Mapping[Expression, Constant]) -> Expression:
+def fold_constants(value: Expression, known: Mapping[Expression, Constant]) -> Expression:
     if isinstance(value, Unary):
-        operand = _fold_constants(value.operand, known)
+        operand = fold_constants(value.operand, known)
         if value.operator == "not" and isinstance(operand, Constant):
             return Constant(not operand.value)
         return replace(value, operand=operand)
     if not isinstance(value, Binary):
         return known.get(value, value)
-    left, right = (_fold_constants(side, known) for side in (value.left, value.right))
+    left, right = (fold_constants(side, known) for side in (value.left, value.right))
     if value.operator in ("==", "!=") and type(left) is type(right) is Constant:
         return Constant((left == right) == (value.operator == "=="))
     for side, other in ((left, right), (right, left)) if value.operator in ("and", "or") else ():

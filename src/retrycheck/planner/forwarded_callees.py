@@ -154,7 +154,7 @@ def _plan_rewrites(summaries: _Summaries) -> dict[str, _Rewrite]:
         for handoff in summary.handoffs:
             senders[handoff.target].append((name, handoff.step_index))
     forwardings = list[Forwarding]()
-    for name, (operation, handoffs, is_worker) in sorted(operations.items()):
+    for name, (operation, handoffs, is_worker, _) in sorted(operations.items()):
         if operation.topic and handoffs:
             forwardings += iter_forwardings(operation, operations.__getitem__, is_job=False)
         elif operation.poll and is_worker:

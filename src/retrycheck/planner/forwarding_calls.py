@@ -10,10 +10,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from retrycheck.analysis.footprints import is_input_function
-from retrycheck.analysis.handoffs import HandoffSummary
+from retrycheck.analysis.handoffs import Handoff, HandoffSummary
+from retrycheck.analysis.selectors import Selector
 from retrycheck.model.declarations import FieldType, Operation, Table
 from retrycheck.model.expressions import (
+    Binary,
     BindingMember,
+    Constant,
     Expression,
     InputField,
     Unary,
@@ -30,12 +33,14 @@ from retrycheck.model.rewriting import (
 from retrycheck.model.steps import If, Let, Read, Return, Step, map_steps
 from retrycheck.model.type_channels import (
     add_type_suffix,
+    fold_constants,
     remove_excluded_steps,
     remove_type_suffixes,
 )
 from retrycheck.schema.edits import Edit
 
 _PREFIX_LENGTH = 3
+_FALSE, _TRUE = Constant(False), Constant(True)
 # No model can use this name for a binding or a table.
 _SENT_VALUES = "sent values"
 
@@ -45,6 +50,7 @@ class Forwarding(NamedTuple):
 
     `origin` is a subscriber without steps. The step at `step_index` of `sender`, which is `origin`
     or a copy, hands them on. The `sender` of the subscriber for a job table is empty.
+    `job` is the value of the selector of `target`, if that has one.
     """
 
     origin: Operation
@@ -54,10 +60,12 @@ class Forwarding(NamedTuple):
     values: dict[str, Expression]
     conditions: tuple[Expression, ...] = ()
     type_filter: If | None = None
+    job: str = ""
 
     @property
     def name(self) -> str:
-        return add_type_suffix(self.target, self.origin.name)
+        name = add_type_suffix(self.target, self.job) if self.job else self.target
+        return add_type_suffix(name, self.origin.name)
 
     @property
     def fields(self) -> dict[Expression, Expression]:
@@ -73,30 +81,55 @@ def iter_forwardings(
 ) -> Iterator[Forwarding]:
     """Yield the first route to each worker. With `is_job`, `origin` stands for a poller."""
     fields: dict[str, Expression] = {name: InputField(name) for name in origin.input.fields}
-    found, visited = [Forwarding(origin, "", NO_INDEX, origin.name, fields)], {origin.name}
+    first = Forwarding(origin, "", NO_INDEX, origin.name, fields)
+    found = list(_split_jobs(first, get_summary(origin.name).selector))
+    visited = {(each.target, each.job) for each in found}
     for outer in found:
-        is_copied = is_job or outer is not found[0]
+        is_copied = is_job or outer is not first
         yield from [outer] * is_copied
         for handoff in get_summary(outer.target).handoffs:
-            is_work = handoff.is_work and get_summary(handoff.target).is_worker
-            if handoff.target in visited or not is_work:
+            summary = get_summary(handoff.target)
+            if not (handoff.is_work and summary.is_worker):
                 continue
-            visited.add(handoff.target)
-            values = {n: replace_operands(v, outer.fields) for n, v in handoff.values.items()}
-            conditions = (replace_operands(each, outer.fields) for each in handoff.conditions)
-            forwarding = Forwarding(
-                origin,
-                outer.name if is_copied else origin.name,
-                handoff.step_index,
-                handoff.target,
-                {
-                    name: value if is_input_function(value) else BindingMember(_SENT_VALUES, name)
-                    for name, value in values.items()
-                },
-                (*outer.conditions, *filter(is_input_function, conditions)),
-                outer.type_filter or handoff.type_filter,
-            )
-            found.append(forwarding)
+            inner = _follow_handoff(outer, handoff, outer.name if is_copied else origin.name)
+            for each in _split_jobs(inner, summary.selector):
+                if (each.target, each.job) not in visited and _FALSE not in each.conditions:
+                    visited.add((each.target, each.job))
+                    found.append(each)
+
+
+def _follow_handoff(outer: Forwarding, handoff: Handoff, sender: str) -> Forwarding:
+    fields = outer.fields
+    values = {name: replace_operands(value, fields) for name, value in handoff.values.items()}
+    conditions = (fold_constants(replace_operands(c, fields), {}) for c in handoff.conditions)
+    return Forwarding(
+        outer.origin,
+        sender,
+        handoff.step_index,
+        handoff.target,
+        {
+            name: value if is_input_function(value) else BindingMember(_SENT_VALUES, name)
+            for name, value in values.items()
+        },
+        (*outer.conditions, *(c for c in conditions if is_input_function(c) and c != _TRUE)),
+        outer.type_filter or handoff.type_filter,
+    )
+
+
+def _split_jobs(forwarding: Forwarding, selector: Selector | None) -> Iterator[Forwarding]:
+    """Yield a copy for each job that a literal or a field of the message can select."""
+    match selector and forwarding.values.get(selector.field):
+        case Constant(value):
+            yield forwarding._replace(job=str(value).replace(".", " "))
+        case InputField() as field if selector:
+            for each in map(Constant, selector.values):
+                job = forwarding._replace(
+                    values=forwarding.values | {selector.field: each},
+                    conditions=(*forwarding.conditions, Binary("==", field, each)),
+                )
+                yield from _split_jobs(job, selector)
+        case _:
+            yield forwarding
 
 
 def convert_callee(callee: Operation, forwarding: Forwarding) -> tuple[Operation, dict[str, Table]]:
@@ -116,7 +149,7 @@ def convert_callee(callee: Operation, forwarding: Forwarding) -> tuple[Operation
         for name, value in forwarding.values.items()
         if isinstance(value, BindingMember)
     }
-    table = add_type_suffix(_SENT_VALUES, f"{callee.name} of {origin.name}")
+    table = add_type_suffix(_SENT_VALUES, f"{callee.name} {forwarding.job} of {origin.name}")
     identity = tuple(map(InputField, origin.input.identity))
     read = Read(NO_INDEX, table, identity, binding=_SENT_VALUES) if columns else Let(NO_INDEX, ())
     steps = map_steps(callee.steps, lambda step: substitute_operands(step, fields))

@@ -1,0 +1,49 @@
+# Work that is handed on is linted as its subscriber's
+
+All labels are model-labelled.
+
+## Problem
+
+The [forwarded form](common-designs.md) took a call only if it was the subscriber's only work, and sent only fields. Known issues listed about 75 faults behind other work, and 7 behind a table of jobs. Further rewrites showed that the gap was wider. Each counts the wholly proven ones among those faulty test models that no search disproves.
+
+| Rewrite | Applies to | Proven before | Now |
+|---|---|---|---|
+| The subscriber does other work before its call | 614 | about 75 | 0 |
+| It also sends a value that it has read | 614 | 75 | 0 |
+| It stores the message, and a poller has the steps | 491 | 100 | 6 |
+| The same, with a request that deletes finished jobs | those 100 | 92, after the first fix | 6 |
+| That poller calls a request | 614 | 43 | 0 |
+| A table of jobs replaces a topic, without or with a request | 27 and 49 | 4 and 3 | 0 |
+| A relay does other work | 381 | 27 | 2 |
+| The request or the poller chooses its job by a field | 183 | 3 and 12, after the first fix | 1 and 7 |
+
+Storing a message for a poller is the usual transactional inbox, and was the worst of them. Nobody had listed it.
+
+## The rule
+
+Each request or poller that a subscriber reaches by calls and jobs gets a copy that subscribes to its topic (`analysis/handoffs.py`, `planner/forwarded_callees.py`). No other step of the sender can prevent that. A form only adds hazards, so what it loses can cost a proof, and never give one.
+
+| Part | Treatment |
+|---|---|
+| A test of fields on the way | It filters the copy's messages. A test of a row or a result is dropped |
+| A value that is no field | The copy reads it from a table that no step writes. `fresh()` in its place would make each key look new |
+| A job that a request inserts | It is a message of a further topic, which is delivered at least once and never early |
+| A receiver with a selector | One copy for each job |
+| A publish of fields that only an inbox can stop | It makes a relay, whatever else the subscriber does. That is one condition, and needs no copy |
+
+A third of the queued faults are found by the serial comparisons of a slice, which take each polled column for a token. They now also run on the poller as a request with the identity of its inserter (`lints/losses/job_slices.py`), unless a coarser row admits one job for each entity.
+
+## Wrong guesses
+
+- **A job table was one that others only insert into.** One clean-up request brought 92 of 100 wrong proofs back. Without any condition on other writers, no correct test model lost its proof.
+- **Each call was moved into a copy.** A `bookkeeping` call of a shared inbox then left its caller, and `remote-mark` lost it. Such calls stay.
+- **Two equal copies of one callee were exempt from `forwarded-sibling`.** That hid the same fault, and was removed.
+- **The cost that had stopped this earlier,** 142 and 183 proofs, was taken for false alarms. Those that I read are the questions that the same steps get in a subscriber, such as two routes that add one amount. The exception was a caller beside its own callee, which is now exempt.
+
+## Cost
+
+COSTS
+
+## Left open
+
+`test_design_hides_no_open_fault` in `tests/bugs/test_design_rewrites.py` lists the models. Most need a search of a slice, such as that for early inputs, and a poller's slice does not have its inserter's topic. A callee with lists gets no copy.
