@@ -28,7 +28,7 @@ Each request or poller that a subscriber reaches by calls and jobs gets a copy t
 | A test of fields on the way | It filters the copy's messages. A test of a row or a result is dropped |
 | A value that is no field | The copy reads it from a table that no step writes. `fresh()` in its place would make each key look new |
 | A job that a request inserts | It is a message of a further topic, which is delivered at least once and never early |
-| A receiver with a selector | One copy for each job |
+| A receiver with a selector | One copy for each job, in a further form that has only such routes. In place of the whole copy, they hid a status that two jobs overwrite |
 | A publish of fields that only an inbox can stop | It makes a relay, whatever else the subscriber does. That is one condition, and needs no copy |
 
 A third of the queued faults are found by the serial comparisons of a slice, which take each polled column for a token. They now also run on the poller as a request with the identity of its inserter (`lints/losses/job_slices.py`), unless a coarser row admits one job for each entity.

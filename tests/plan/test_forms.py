@@ -62,6 +62,13 @@ DOCUMENT = {
             "tables": {"totals": TABLE},
             "operations": {"add": {"request": MESSAGE, "steps": [LOCKED_INCREMENT]}},
         },
+        "router": {
+            "tables": {"orders": TABLE},
+            "operations": {
+                "forward": subscribe({"call": "router.handle", "values": SENT}),
+                "handle": {"request": MESSAGE, "steps": SELECTING["steps"]},
+            },
+        },
         "shop": {
             "operations": {
                 "pay": {

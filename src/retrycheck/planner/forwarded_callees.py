@@ -10,6 +10,7 @@ from collections.abc import Iterator, Mapping, Set
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -40,6 +41,7 @@ from retrycheck.planner.written_models import (
     update_services,
 )
 from retrycheck.relations.index import ModelIndex
+from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.skipped_work import can_do_work
 from retrycheck.schema.facts import FactPath, FactValue
 from retrycheck.schema.requirements import get_service_name
@@ -48,6 +50,7 @@ from retrycheck.slices.normalization import normalize_service
 
 # A job is selected until it has ended, and only after the commit that adds it.
 _JOB_FACTS: dict[str, FactValue] = {"delivery": "at_least_once", "early_inputs": "excluded"}
+_SUMMARIES = WeakKeyDictionary[ServiceProfile, dict[str, HandoffSummary]]()
 _Summaries = dict[str, dict[str, HandoffSummary]]
 
 
@@ -74,20 +77,24 @@ class ForwardedModel(WrittenModel):
 
 
 def write_callees_as_subscribers(
-    source: ModelIndex, previous: ForwardedModel | None
+    source: ModelIndex, previous: ForwardedModel | None, splits_jobs: bool = False
 ) -> ForwardedModel:
-    """The lints run for the services that change, and those that send them a forwarded message."""
+    """The lints run for the services that change, and those that send them a forwarded message.
+
+    With `splits_jobs`, a receiver with a selector has a copy for each job, and only the routes from
+    a subscriber that reaches one are written out.
+    """
     model = source.model
     old = previous or ForwardedModel(model, model, set(), {}, {}, {}, {})
     edited = find_edited_services(previous, model)
     changes = {
-        name: summarize_handoffs(_get_service(source, name)) if name in model.services else None
+        name: _summarize_service(source, name) if name in model.services else None
         for name in edited
     }
     summaries, rewrites, copies = old.summaries, old.rewrites, old.copies
     if any(summaries.get(name) != each for name, each in changes.items()):
         summaries = update_entries(summaries, changes)
-        rewrites = _plan_rewrites(summaries)
+        rewrites = _plan_rewrites(summaries, splits_jobs)
         copies = {each.name: each.origin for group in rewrites.values() for each in group.copies}
     has_externals = old.declared.externals is model.externals
     services = dict[str, Service | None]()
@@ -122,6 +129,12 @@ def _iter_copied_facts(
             yield ("operations", copy, attribute), value
 
 
+def _summarize_service(source: ModelIndex, name: str) -> dict[str, HandoffSummary]:
+    if (profile := source.profiles[name]) not in _SUMMARIES:
+        _SUMMARIES[profile] = summarize_handoffs(_get_service(source, name))
+    return _SUMMARIES[profile]
+
+
 def _get_service(source: ModelIndex, name: str) -> Service:
     return get_folded_service(source, name) or normalize_service(source.model.services[name])
 
@@ -147,7 +160,7 @@ def restore_caller_path(path: FactPath) -> FactPath:
     return section, get_origin(name), attribute
 
 
-def _plan_rewrites(summaries: _Summaries) -> dict[str, _Rewrite]:
+def _plan_rewrites(summaries: _Summaries, splits_jobs: bool) -> dict[str, _Rewrite]:
     operations = {name: each for group in summaries.values() for name, each in group.items()}
     senders = defaultdict[str, list[tuple[str, int]]](list)
     for name, summary in operations.items():
@@ -155,14 +168,16 @@ def _plan_rewrites(summaries: _Summaries) -> dict[str, _Rewrite]:
             senders[handoff.target].append((name, handoff.step_index))
     forwardings = list[Forwarding]()
     for name, (operation, handoffs, is_worker, _) in sorted(operations.items()):
-        if operation.topic and handoffs:
-            forwardings += iter_forwardings(operation, operations.__getitem__, is_job=False)
-        elif operation.poll and is_worker:
-            inserters = (operations[sender].operation for sender, _ in senders.get(name, ()))
-            if not all(inserter.topic for inserter in inserters):
-                topic = format_job_topic(get_service_name(name), operation.poll.table)
-                origin = replace(operation, topic=topic, poll=None)
-                forwardings += iter_forwardings(origin, operations.__getitem__, is_job=True)
+        inserters = (operations[sender].operation for sender, _ in senders.get(name, ()))
+        is_job = bool(operation.poll) and is_worker and not all(each.topic for each in inserters)
+        if is_job and operation.poll:
+            topic = format_job_topic(get_service_name(name), operation.poll.table)
+            origin = replace(operation, topic=topic, poll=None)
+        elif not ((origin := operation).topic and handoffs):
+            continue
+        found = list(iter_forwardings(origin, operations.__getitem__, is_job, splits_jobs))
+        if not splits_jobs or any(each.job for each in found):
+            forwardings += found
     rewrites = defaultdict[str, _Rewrite](lambda: _Rewrite([], {}, []))
     handlers = defaultdict[str, list[str]](list)
     for each in forwardings:
@@ -178,10 +193,10 @@ def _plan_rewrites(summaries: _Summaries) -> dict[str, _Rewrite]:
         names = [*handlers.get(sender, ()), *[sender] * (sender not in replaced)]
         return all((name, index) in moved for name in names)
 
-    while found := {
+    while unreached := {
         name for name in handlers.keys() - replaced if all(is_moved(*e) for e in senders[name])
     }:
-        replaced |= found
+        replaced |= unreached
     for name in sorted(replaced):
         rewrites[get_service_name(name)].replaced.append(name)
     return dict(rewrites)

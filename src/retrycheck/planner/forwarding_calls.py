@@ -77,12 +77,12 @@ def format_job_topic(service: str, table: str) -> str:
 
 
 def iter_forwardings(
-    origin: Operation, get_summary: Callable[[str], HandoffSummary], is_job: bool
+    origin: Operation, get_summary: Callable[[str], HandoffSummary], is_job: bool, splits_jobs: bool
 ) -> Iterator[Forwarding]:
     """Yield the first route to each worker. With `is_job`, `origin` stands for a poller."""
     fields: dict[str, Expression] = {name: InputField(name) for name in origin.input.fields}
     first = Forwarding(origin, "", NO_INDEX, origin.name, fields)
-    found = list(_split_jobs(first, get_summary(origin.name).selector))
+    found = list(_split_jobs(first, get_summary(origin.name).selector if splits_jobs else None))
     visited = {(each.target, each.job) for each in found}
     for outer in found:
         is_copied = is_job or outer is not first
@@ -92,7 +92,7 @@ def iter_forwardings(
             if not (handoff.is_work and summary.is_worker):
                 continue
             inner = _follow_handoff(outer, handoff, outer.name if is_copied else origin.name)
-            for each in _split_jobs(inner, summary.selector):
+            for each in _split_jobs(inner, summary.selector if splits_jobs else None):
                 if (each.target, each.job) not in visited and _FALSE not in each.conditions:
                     visited.add((each.target, each.job))
                     found.append(each)

@@ -6,6 +6,7 @@ none of them is not computed again.
 
 from collections.abc import Callable, Collection, Container, Iterator, Set
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, NamedTuple
 from weakref import WeakValueDictionary
 
@@ -67,6 +68,11 @@ FORMS = (
     Form(split_model, restore_fact_path, select_split_operations, collect_shared_work),
     Form(write_callees_as_subscribers, restore_caller_path, restore_step=restore_step_index),
     Form(fold_statements, restore_fact_path),
+    Form(
+        partial(write_callees_as_subscribers, splits_jobs=True),
+        restore_caller_path,
+        restore_step=restore_step_index,
+    ),
 )
 
 
