@@ -23,6 +23,17 @@ A skip omits the counts of the skipped inputs, which can break a correct conditi
 - One whose thresholds the bounds reach skips only for upper limits, unless a step resets it.
 - The counts of the moving write are added for the skipped inputs, in each condition that they can only help.
 
-**Left.** An equation between counts that only a counter with a distant limit keeps true is `low_bounds`, until the bounds pass that limit.
+## Counters without arithmetic
 
-**Tests.** `tests/intent/test_distant_thresholds.py` has fourteen forms, each faulty and repaired.
+Further variants had a status that each ride advances, with a bonus at its first and its sixth value. All five were proven. So a list of three or more roots that is the first to
+perform some write now gets one more root of each kind, until no new write appears (`checker/deeper_states.py`). If that goes on past six roots or the low limits, the answer is `low_bounds`.
+
+| Option | Result |
+|---|---|
+| Require that each write is reached | Rejected on paper: a defensive or compensating write is often dead code |
+| Confirm the marks of all writes, like those of sends | Built. The pooled search reaches dead compensations, so the exact one followed: 248 CPU-seconds in place of 22 for the 72 flows of three companies, and 3 proofs were lost |
+| Take the marks of writes from the pooled search as they are | **Chosen.** 23.8 s with equal verdicts, in one run. What that search reaches, it has also checked |
+
+**Left.** One write that shifts a row of flags advances without a new mark, and is still proven. An equation between counts that only a counter with a distant limit keeps true is `low_bounds`, until the bounds pass that limit.
+
+**Tests.** `tests/intent/test_distant_thresholds.py` has seventeen forms, each faulty and repaired.

@@ -14,5 +14,8 @@
 | Report unconfirmed marks, and let the checker search only the lists where they matter | Not built, as the next option cost so little |
 | The exact search after any miss | **Chosen** |
 
+A list of several roots has fewer faults, so its walks miss what needs two, and its exact search can take a minute. So the single roots are searched first, and a longer
+list does not confirm their marks again.
+
 - **Cost.** The 72 searched flows of three companies took 21.8 CPU-seconds before and 22.3 after, in one run each, with equal verdicts.
 - **Tests.** `send_beyond_fault_bound.yaml`, and `test_long_sagas.py`, which now requires equal marks.

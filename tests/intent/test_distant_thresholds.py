@@ -19,6 +19,10 @@ def create_update(assignments):
     return f"{{update: drivers, {KEY}, set: {{{assignments}}}}}"
 
 
+def create_transition(value):
+    return f"{{update: drivers, {KEY}, where: row.rides == {value}, set: {{rides: {value + 1}}}}}"
+
+
 INCREMENT = f"{create_update('rides: row.rides + 1')}, {READ}"
 # The table, the steps, and the tests for the first ride and for a distant one.
 FORMS = {
@@ -82,6 +86,21 @@ FORMS = {
         "driver.count == 1",
         "driver.count == 10",
     ),
+    "copy_in_another_column": (
+        f"{{{COLUMNS}, initial: {{rides: 0, other: 0}}}}",
+        f"{create_update('rides: row.other + 1')}, {create_update('other: row.rides')}, {READ}",
+        "driver.rides == 1",
+        "driver.rides == 10",
+    ),
+    **{
+        f"status_of_{count}_values": (
+            TABLE,
+            ", ".join((READ, *map(create_transition, reversed(range(count))))),
+            "driver.rides == 0",
+            f"driver.rides == {count - 1}",
+        )
+        for count in (5, 9)
+    },
     "tested_by_receiver": (TABLE, INCREMENT, "input.rides == 1", "input.rides == 10"),
 }
 CONDITIONS = {
@@ -144,9 +163,9 @@ runtime:
 """
 
 
-def decide_bonus(form, condition, is_faulty):
-    table, steps, first, distant = FORMS[form]
-    test, is_sent = f"{first} or {distant}" if is_faulty else first, form == "tested_by_receiver"
+def decide_bonus(form, condition, is_faulty, **options):
+    table, steps, first, distant = form
+    test, is_sent = f"{first} or {distant}" if is_faulty else first, first.startswith("input.")
     text = MODEL
     for name, value in {
         "CONDITION": CONDITIONS[condition],
@@ -158,8 +177,8 @@ def decide_bonus(form, condition, is_faulty):
         "RIDES": "driver.rides" if is_sent else "0",
     }.items():
         text = text.replace(f"${name}", value)
-    (obligation,) = run_model(load_document(yaml.safe_load(text)), select=("bonus/*",)).obligations
-    return obligation
+    loaded = load_document(yaml.safe_load(text))
+    return run_model(loaded, select=("bonus/*",), **options).obligations[0]
 
 
 CASES = [
@@ -172,11 +191,22 @@ CASES = [
 
 @pytest.mark.parametrize(("form", "condition"), CASES)
 def test_second_count_at_a_distant_value_is_not_proven(form, condition):
-    obligation = decide_bonus(form, condition, is_faulty=True)
-    assert obligation.cause in ("low_bounds", "unconfirmed"), obligation.reason
+    obligation = decide_bonus(FORMS[form], condition, is_faulty=True)
+    assert obligation.findings or obligation.cause == "low_bounds", obligation.reason
 
 
 @pytest.mark.parametrize(("form", "condition"), CASES)
 def test_single_count_is_proven(form, condition):
-    obligation = decide_bonus(form, condition, is_faulty=False)
+    # Each of its first six rides performs a new write.
+    bounds = {"inputs": 2} if form == "status_of_9_values" else {}
+    obligation = decide_bonus(FORMS[form], condition, is_faulty=False, bounds=bounds)
     assert obligation.verdict == "proven", obligation.reason
+
+
+@pytest.mark.xfail(strict=True, reason="No further root performs a new write.")
+def test_second_count_behind_shifted_flags_is_not_proven():
+    columns, initial = (", ".join(f"{n}: {value}" for n in "abcde") for value in ("bool", "false"))
+    table = f"{{key: driver_id, columns: {{{columns}}}, initial: {{{initial}}}}}"
+    shift = create_update("a: true, b: row.a, c: row.b, d: row.c, e: row.d")
+    form = table, f"{READ}, {shift}", "not driver.a", "driver.e"
+    assert decide_bonus(form, "upper_limit", is_faulty=True).verdict != "proven"

@@ -17,7 +17,7 @@ from retrycheck.semantics.properties.checks import list_operations
 from retrycheck.semantics.properties.needed_marks import (
     Mark,
     iter_needed_marks,
-    number_needed_marks,
+    number_marks,
 )
 from retrycheck.semantics.traces.phrases import format_expression
 from retrycheck.slices.results import LocalResult, create_unknown
@@ -63,7 +63,7 @@ def has_unreached_send(slice_: Slice, may: SearchResult) -> bool:
 
 
 def _iter_unreached_marks(slice_: Slice, may: SearchResult) -> Iterator[tuple[Mark, Step]]:
-    reached, numbers = may.collect_reached_steps(), number_needed_marks(slice_)
+    reached, numbers = may.collect_reached_steps(), number_marks(slice_)
     return (item for item in iter_needed_marks(slice_) if numbers[item[0]] not in reached)
 
 

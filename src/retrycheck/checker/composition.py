@@ -5,7 +5,9 @@ they can only prove. After a violation the next search decides, and the last is 
 its first violation, unless `accept` covers that kind.
 """
 
+from collections import defaultdict
 from functools import partial
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -13,6 +15,7 @@ from retrycheck.checker.assumptions import list_assumptions
 from retrycheck.checker.composed_guards import find_proof_obstacle, has_unreached_send
 from retrycheck.checker.counted_amounts import check_counted_amounts
 from retrycheck.checker.coverage import is_exhaustive
+from retrycheck.checker.deeper_states import search_deeper_states
 from retrycheck.checker.distant_thresholds import check_distant_thresholds
 from retrycheck.checker.findings import FindingBuilder
 from retrycheck.checker.flow_assumptions import check_flow_assumptions
@@ -33,7 +36,7 @@ from retrycheck.slices.assumptions import ASSUMPTIONS
 from retrycheck.slices.closed_kinds import close_kinds, has_open_kind
 from retrycheck.slices.initial_rows import list_inserted_tables, remove_inserted_rows
 from retrycheck.slices.results import Finding, LocalResult, create_unknown
-from retrycheck.slices.root_lists import replace_root_lists
+from retrycheck.slices.root_lists import list_sources, replace_root_lists
 from retrycheck.slices.searches import WORK_LIMIT, SearchResult, join_results
 from retrycheck.slices.slices import (
     UNDONE_COUNTER,
@@ -92,14 +95,35 @@ def _misses_send(abstraction: Slice, search: LayeredSearch) -> bool:
     if abstraction.composition.obstacle or abstraction.composition.has_free_failures:
         return False
     slice_ = _remove_table_invariants(edit_composition(abstraction, abstraction=None))
-    may = search.run_search(slice_, "may")
+    may = _search_root_lists(slice_, search)
     return is_exhaustive(may) and has_unreached_send(*_reach_all_steps(slice_, may, search)[:2])
+
+
+def _search_root_lists(slice_: Slice, search: LayeredSearch) -> SearchResult:
+    """The single roots come first, since a longer list has fewer faults to confirm their marks."""
+    assert slice_.composition is not None
+    slice_, lists = edit_composition(slice_, reports_writes=True), slice_.composition.root_lists
+    single = list(takewhile(lambda item: len(list_sources(item)) == 1, lists))
+    if len(single) in (0, len(lists)):
+        return search.run_search(slice_, "may")
+    first = search.run_search(edit_composition(slice_, root_lists=tuple(single)), "may")
+    if not is_exhaustive(first):
+        return first
+    known = defaultdict[str, set[int]](set)
+    for record in first.records:
+        known[single[record.list_index].operations[0]].update(record.summary.reached_steps)
+    rest = edit_composition(
+        slice_,
+        root_lists=lists[len(single) :],
+        known_marks={name: tuple(sorted(marks)) for name, marks in known.items()},
+    )
+    return join_results((first, search.run_search(rest, "may")))
 
 
 def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     """A longer list can show a violation even if the bounds are too low for a proof."""
     assert slice_.composition is not None
-    may = search.run_search(_remove_table_invariants(slice_), "may")
+    may = _search_root_lists(_remove_table_invariants(slice_), search)
     if not is_exhaustive(may):
         return _describe_violation(slice_, may, search)
     result, needed = _prove_composition(slice_, may, search)
@@ -107,6 +131,9 @@ def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
         return result
     lists = (*needed.optional, *slice_.composition.further_root_lists)
     further = search_further_lists(_remove_table_invariants(slice_), lists, search)
+    if result.verdict == "proven" and further.violation is None:
+        deeper = search_deeper_states(_remove_table_invariants(slice_), may, further, search)
+        further = further.join_result(deeper)
     if further.violation is not None:
         violated_lists, may, trial = further.violation
         return _describe_violation(replace_root_lists(slice_, violated_lists), may, trial)

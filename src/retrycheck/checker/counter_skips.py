@@ -106,14 +106,14 @@ class _SkipBuilder:
                 continue
             name = item.target[1]
             if isinstance(step, Write) and (value := get_updates(step).get(name)):
+                # A value from an earlier read would overwrite the skip.
+                is_relative = RowColumn(name) in iter_nodes((value,))
                 if self._tests.has_variable_addend(item.target):
                     skips = tuple(self._iter_fixed_skips(step, item))
                 else:
                     read, distance = self._read_distance(operation, step, name)
-                    updates = self._iter_column_skips(step, item, distance)
+                    updates = self._iter_column_skips(step, item, distance, is_relative)
                     skips = _choose_steps(read.table, read, *updates)
-                # A value from an earlier read would overwrite the skip.
-                is_relative = RowColumn(name) in iter_nodes((value,))
                 (before if is_relative else after).extend(skips)
             elif isinstance(step, Publish | Call) and is_send(step):
                 read, _ = self._read_distance(operation, step, name)
@@ -132,9 +132,12 @@ class _SkipBuilder:
         return read, BindingMember(table, _DISTANCE)
 
     def _iter_column_skips(
-        self, step: Write, item: Assignment, distance: Expression
+        self, step: Write, item: Assignment, distance: Expression, precedes_step: bool
     ) -> Iterator[Update]:
-        """Yield the update that stays between two literals, if the column has such a range."""
+        """Yield the update that stays between two literals, if the column has such a range.
+
+        Some input must see each literal of an equality, so the step itself passes it.
+        """
         name, direction = item.target[1], _find_direction(item)
         counter = self._tests.counters[item.target]
         value = Binary("+" if direction > 0 else "-", RowColumn(name), distance)
@@ -144,12 +147,13 @@ class _SkipBuilder:
         counts = tuple(_iter_skipped_counts(step, item, distance))
         ranges = list[Expression]()
         for start, end in pairwise(ends):
-            conditions = (
-                [] if start is None else [Binary(reaches, RowColumn(name), Constant(start))]
-            )
+            conditions = list[Expression]()
+            if start is not None:
+                first = start + direction * (start in counter.equated and not precedes_step)
+                conditions.append(Binary(reaches, RowColumn(name), Constant(first)))
             if end is not None:
-                last = Constant(end - direction * (end in counter.equated))
-                conditions.append(Binary(reaches, last, value))
+                last = end - direction * (end in counter.equated and precedes_step)
+                conditions.append(Binary(reaches, Constant(last), value))
             ranges.append(join_conditions(conditions) if conditions else Constant(True))
         if ranges:
             where = ranges[0]

@@ -96,7 +96,7 @@ def _is_distant(slice_: Slice, tests: CounterTests, name: Location) -> bool:
     assert composition is not None
     if isinstance(owner, Channel):
         return counter.span > max(composition.fault_bound, composition.input_bound)
-    if isinstance(owner, str) and not counter.has_indirect_test:
+    if isinstance(owner, str) and _has_literal_test(slice_, name) and not counter.has_indirect_test:
         table = slice_.tables[owner]
         if table.initial == "absent" or member in table.initial_values:
             return composition.has_later_rows and counter.span > _MAX_NEAR_SPAN

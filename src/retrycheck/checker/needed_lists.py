@@ -40,9 +40,16 @@ from retrycheck.semantics.properties.limit_tests import collect_limit_tests
 from retrycheck.semantics.properties.needed_marks import (
     Mark,
     iter_needed_marks,
-    number_needed_marks,
+    number_marks,
 )
-from retrycheck.slices.root_lists import Sources, create_root_list, list_sources, replace_root_lists
+from retrycheck.slices.root_lists import (
+    Sources,
+    create_root_list,
+    includes_sources,
+    list_sources,
+    replace_root_lists,
+    select_smallest,
+)
 from retrycheck.slices.searches import SearchResult
 from retrycheck.slices.slices import RootList, Slice
 
@@ -94,7 +101,7 @@ class _ListFinder:
         self._covered = {list_sources(item): item.fault_limit for item in lists}
         self._required, self._optional = dict[Sources, int](), dict[Sources, int]()
         self._large_candidates = set[tuple[Sources, ...]]()
-        self._marks = number_needed_marks(slice_)
+        self._marks = number_marks(slice_)
         self._reached_marks = {sources: set[int]() for sources in self._covered}
         for record in may.records:
             sources = list_sources(lists[record.list_index])
@@ -145,14 +152,16 @@ class _ListFinder:
             if site.step_index is not None:
                 return self._list_marking_setups(Mark(site.operation, site.step_index, "performed"))
             if site.operation not in self._slice.continuations:
-                return _select_smallest(s for s in self._covered if site.operation in sum(s, ()))
+                return select_smallest(s for s in self._covered if site.operation in sum(s, ()))
         witness = _create_minimum(site.witness, 1)
         variant, setups = create_witness_slice(self._slice, [site], witness, is_final), []
         lists = self._composition.root_lists
         try:
             while lists and (setup := self._find_witness(variant, lists, self._search)):
                 setups.append(setup)
-                lists = tuple(item for item in lists if not _includes(list_sources(item), setup))
+                lists = tuple(
+                    item for item in lists if not includes_sources(list_sources(item), setup)
+                )
         except _EarlyEndError:
             setups += map(list_sources, lists)
         if not setups and site.counted.when and site.step_index is not None:
@@ -164,11 +173,11 @@ class _ListFinder:
                 f"No execution within the bounds{assumed} counts {site.description}. Raise "
                 "`bounds.faults` or `bounds.inputs`, or remove what cannot happen."
             )
-        return _select_smallest(setups)
+        return select_smallest(setups)
 
     def _list_marking_setups(self, mark: Mark) -> list[Sources]:
         number = self._marks[mark]
-        return _select_smallest(s for s, marks in self._reached_marks.items() if number in marks)
+        return select_smallest(s for s, marks in self._reached_marks.items() if number in marks)
 
     def _iter_path_setups(self) -> Iterator[Sources]:
         limit_tests = {n: collect_limit_tests(self._slice, o) for n, o in self._operations.items()}
@@ -382,10 +391,6 @@ def _unite_sources(*lists: Sources) -> Sources:
     return tuple(sorted(reduce(Counter.__or__, map(Counter, lists)).elements()))
 
 
-def _includes(sources: Sources, part: Sources) -> bool:
-    return Counter(part) <= Counter(sources)
-
-
 def _list_parts(total: Sources, setups: Sequence[Sources]) -> list[Sources]:
     """Return the parts of `total` that include each of `setups` and are longer, by their length."""
     counts = Counter(total)
@@ -394,10 +399,5 @@ def _list_parts(total: Sources, setups: Sequence[Sources]) -> list[Sources]:
         for numbers in product(*(range(count + 1) for count in counts.values()))
     )
     length = min(map(len, setups), default=0)
-    selected = (p for p in parts if len(p) > length and all(_includes(p, s) for s in setups))
+    selected = (p for p in parts if len(p) > length and all(includes_sources(p, s) for s in setups))
     return sorted(selected, key=lambda part: (len(part), part))
-
-
-def _select_smallest(lists: Iterable[Sources]) -> list[Sources]:
-    items = list(dict.fromkeys(lists))
-    return [a for a in items if not any(a != b and _includes(a, b) for b in items)]

@@ -4,7 +4,7 @@ import numpy as np
 
 from retrycheck.schema.traces import Trace
 from retrycheck.search.confirmation import find_replaying_trace
-from retrycheck.search.decoding import decode_actions, decode_summary
+from retrycheck.search.decoding import decode_actions, decode_summary, encode_marks
 from retrycheck.search.kernel.enums import Precision
 from retrycheck.search.kernel.exploration.explorer import Explorer, Progress
 from retrycheck.search.kernel.exploration.leaves import Extent, LeafRun, run_leaf
@@ -49,10 +49,12 @@ class LeafRunner:
         self._scenario = workspace.machine.scenario
         self._scenario.values = Vector.allocate(len(layout.values))
         self._scenario.operations = Vector.from_values(list_operation_indexes(space))
+        step_marks = Vector.allocate(len(lowered.step_references))
         if (composition := lowered.scenario_search.slice.composition) is not None:
             roots = layout.domain.inputs.operations
             self._scenario.fault_limit = composition.find_fault_limit(roots) or 0
-        step_marks = Vector.allocate(len(lowered.step_references))
+            known = {number for name in roots for number in composition.known_marks.get(name, ())}
+            step_marks = Vector.from_values(encode_marks(lowered, known))
         self.run = LeafRun(explorer=workspace.explorer, step_marks=step_marks)
         self._symmetry = SymmetryLevel.FULL
         self._is_skipped = True

@@ -107,6 +107,7 @@ COMPOSITION_FEATURES = parse_features(
     """
     Slice.composition Composition RootList Count Count.amount Count.when
     Composition.reports_marks Composition.declares_inputs Composition.omits_further_lists
+    Composition.reports_writes Composition.known_marks
     Composition.has_later_rows Composition.accepted_kinds Composition.admits_stuck_inputs
     Composition.obstacle Composition.is_abstract Composition.input_bound
     Composition.has_free_failures Composition.further_root_lists

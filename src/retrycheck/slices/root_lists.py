@@ -1,5 +1,6 @@
 """Converts between the lists of roots of a composed slice and their sources."""
 
+from collections import Counter
 from collections.abc import Iterable
 from itertools import groupby
 from operator import itemgetter
@@ -27,6 +28,15 @@ def create_root_list(sources: Iterable[Source], fault_limit: int) -> RootList:
         tuple(index for index, source in enumerate(roots) for _ in source),
         fault_limit,
     )
+
+
+def includes_sources(sources: Sources, part: Sources) -> bool:
+    return Counter(part) <= Counter(sources)
+
+
+def select_smallest(lists: Iterable[Sources]) -> list[Sources]:
+    items = list(dict.fromkeys(lists))
+    return [a for a in items if not any(a != b and includes_sources(a, b) for b in items)]
 
 
 def replace_root_lists(slice_: Slice, root_lists: Iterable[RootList]) -> Slice:

@@ -106,7 +106,9 @@ class Composition(Value, frozen=True):
     too many.
     `fault_bound` is the declared one. `root_operations` get roots, in these lists or in others.
     The attempts of `infallible_operations` fail only by a fault, so none of their inputs is stuck.
-    Without `reports_marks`, a search reports no reached step, and so confirms none.
+    Without `reports_marks`, a search reports no reached step, and so confirms none. With
+    `reports_writes`, it adds the writes that it performs, perhaps only with more faults. A list
+    with a root of an operation in `known_marks` reports those marks without confirming them again.
     """
 
     table: str
@@ -132,12 +134,14 @@ class Composition(Value, frozen=True):
     reports_marks: bool = True
     declares_inputs: bool = False
     omits_further_lists: bool = False
+    reports_writes: bool = False
+    known_marks: dict[str, tuple[int, ...]] = {}
 
     def find_fault_limit(self, operations: Sequence[str]) -> int | None:
-        """Return `None` if no list has the roots `operations`."""
-        lists = (*self.root_lists, *self.further_root_lists)
-        matches = (item for item in lists if item.operations == tuple(operations))
-        return max((item.fault_limit for item in matches), default=None)
+        """Return `None` if no list has the roots `operations`, and 0 if only a further one has."""
+        matches = (item for item in self.root_lists if item.operations == tuple(operations))
+        is_further = any(item.operations == tuple(operations) for item in self.further_root_lists)
+        return max((item.fault_limit for item in matches), default=0 if is_further else None)
 
 
 class Slice(Value, frozen=True):

@@ -17,7 +17,7 @@ from retrycheck.semantics.execution.flatten import build_programs
 from retrycheck.semantics.properties.checks import build_checks
 from retrycheck.semantics.properties.findings import Executable, build_masks
 from retrycheck.semantics.properties.labels import Label
-from retrycheck.semantics.properties.needed_marks import number_needed_marks
+from retrycheck.semantics.properties.needed_marks import collect_confirmed_marks
 from retrycheck.slices.slices import Slice
 
 _OPTIONAL_POINT_MEMBERS = (
@@ -96,7 +96,7 @@ class LoweringContext:
         self.counted_topics = {s.topic for s in steps if isinstance(s, syntax.Publish) and s.counts}
         self.plain_leases = find_plain_leases(steps)
         self.final_misses = FinalMisses(slice_, self.checks)
-        self.needed_marks = number_needed_marks(slice_) if slice_.composition else {}
+        self.needed_marks = collect_confirmed_marks(slice_)
         self.private_targets = find_private_targets(slice_, self.checks)
 
     def list_steps(self, operation: Operation) -> list[syntax.Step]:

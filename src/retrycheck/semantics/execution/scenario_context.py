@@ -19,7 +19,7 @@ from retrycheck.semantics.properties.checks import (
 )
 from retrycheck.semantics.properties.findings import Executable, build_masks
 from retrycheck.semantics.properties.labels import create_work_label
-from retrycheck.semantics.properties.needed_marks import number_needed_marks
+from retrycheck.semantics.properties.needed_marks import number_marks
 from retrycheck.semantics.properties.provider_keys import get_owner_key
 from retrycheck.slices.slices import Slice
 
@@ -48,7 +48,7 @@ class ScenarioContext:
         self.checks = build_checks(slice_)
         roots = [item.operation for item in scenario.inputs]
         self.fault_limit = (slice_.composition and slice_.composition.find_fault_limit(roots)) or 0
-        self.composed_marks = number_needed_marks(slice_) if slice_.composition else {}
+        self.composed_marks = number_marks(slice_) if slice_.composition else {}
         self.masks = build_masks(slice_)
         self._programs = build_programs(slice_)
         self.shared_messages = find_shared_messages(slice_, scenario)

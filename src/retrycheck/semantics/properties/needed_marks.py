@@ -1,6 +1,6 @@
 """The steps and branches of a composed slice that some execution must reach before a proof.
 
-A composed search reports no other mark, so a proof reads only marks that each engine confirms.
+Each engine confirms these marks, and reports no other unless the slice asks for its writes.
 """
 
 from collections.abc import Iterator
@@ -25,11 +25,28 @@ class Mark(NamedTuple):
 
 
 @memoize_analysis
-def number_needed_marks(slice_: Slice) -> dict[Mark, int]:
-    """Return the item of `reached_steps` for each mark."""
-    if slice_.composition is None or not slice_.composition.reports_marks:
+def number_marks(slice_: Slice) -> dict[Mark, int]:
+    """Return the item of `reached_steps` for each mark that a search of `slice_` reports."""
+    composition = slice_.composition
+    if composition is None or not (composition.reports_marks or composition.reports_writes):
         return {}
-    return {mark: number for number, (mark, _) in enumerate(iter_needed_marks(slice_))}
+    needed, writes = [mark for mark, _ in iter_needed_marks(slice_)], list(iter_write_marks(slice_))
+    reported = {*needed * composition.reports_marks, *writes * composition.reports_writes}
+    numbers = enumerate(dict.fromkeys((*needed, *writes)))
+    return {mark: number for number, mark in numbers if mark in reported}
+
+
+def collect_confirmed_marks(slice_: Slice) -> set[Mark]:
+    """Return those that a search may report only if an execution within the bounds has them."""
+    is_reported = slice_.composition is not None and slice_.composition.reports_marks
+    return {mark for mark, _ in iter_needed_marks(slice_)} if is_reported else set()
+
+
+def iter_write_marks(slice_: Slice) -> Iterator[Mark]:
+    """No execution need reach these, but the list that first does decides which others follow."""
+    for operation in list_operations(slice_):
+        writes = (step for step in iter_steps(operation.steps) if isinstance(step, Write))
+        yield from (Mark(operation.name, step.index, "performed") for step in writes)
 
 
 def iter_needed_marks(slice_: Slice) -> Iterator[tuple[Mark, Step]]:
