@@ -17,5 +17,15 @@ Three earlier seeds, without the causes, blocked 55 of 141, 67 of 141 and 73 of 
 | A new unknown | The new step needs a fact that the team omitted, or two subscribers now add one amount | The generator does write those steps |
 | The counterexample | The fix of a bug fails the check of its rollout | It was wrong, and is [repaired](rollout-of-a-new-outbox.md) |
 
+## The counterexamples of edits without a seeded bug
+
+Seeds 1 to 6 at scale 0.06 had 564 such edits, of which 3 got a new counterexample. A model read each trace, and all three are real executions of the edited design.
+
+| Seed, edit | The edit | The trace |
+|---|---|---|
+| 1, 6 | adds an increment behind a version guard | Another operation of the base lowers the version, so the guard passes twice. The base has that finding for other work |
+| 4, 43 | adds a second publisher to an ordered topic | Its order is lost, and a handler of the base that lacks its version guard lets the older message through |
+| 5, 43 | adds a subscriber that publishes before its inbox | A receiver of the base publishes twice for one message |
+
 So the generator's edits without a bug are not harmless in the gate's sense, and no rule was relaxed to meet the figure. Without the marks, 72 of 205 are still blocked. A fair measurement needs a base without findings and
 edits that a second author has labelled. One avoidable block was seen: a new literal field in a publish beside a known hazard.

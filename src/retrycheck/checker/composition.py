@@ -22,7 +22,7 @@ from retrycheck.checker.flow_assumptions import check_flow_assumptions
 from retrycheck.checker.further_lists import restrict_proof, search_further_lists
 from retrycheck.checker.layers import COMPOSED_LIMITS, LayeredSearch, UnsupportedFeaturesError
 from retrycheck.checker.missing_facts import MissingFactFinder
-from retrycheck.checker.needed_lists import LowBoundsError, NeededLists, find_needed_lists
+from retrycheck.checker.needed_lists import NeededLists, find_needed_lists
 from retrycheck.checker.shared_results import cover_shared_results
 from retrycheck.checker.verdicts import add_findings, create_proof, describe_early_end
 from retrycheck.model.expressions import Binary, Constant, RowColumn
@@ -121,17 +121,17 @@ def _search_root_lists(slice_: Slice, search: LayeredSearch) -> SearchResult:
 
 
 def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
-    """A longer list can show a violation even if the bounds are too low for a proof."""
+    """The longer lists are searched even without a proof, or deleting a fact could disprove."""
     assert slice_.composition is not None
     may = _search_root_lists(_remove_table_invariants(slice_), search)
     if not is_exhaustive(may):
         return _describe_violation(slice_, may, search)
     result, needed = _prove_composition(slice_, may, search)
-    if result.verdict != "proven" and result.cause != "low_bounds":
+    if result.findings or result.cause in ("fault", "limit"):
         return result
     lists = (*needed.optional, *slice_.composition.further_root_lists)
     further = search_further_lists(_remove_table_invariants(slice_), lists, search)
-    if result.verdict == "proven" and further.violation is None:
+    if further.violation is None:
         deeper = search_deeper_states(_remove_table_invariants(slice_), may, further, search)
         further = further.join_result(deeper)
     if further.violation is not None:
@@ -243,12 +243,14 @@ def _prove_composition(
     slice_: Slice, may: SearchResult, search: LayeredSearch
 ) -> tuple[LocalResult, NeededLists]:
     widest, may, obstacle = _reach_all_steps(_remove_table_invariants(slice_), may, search)
-    if obstacle := obstacle or check_flow_assumptions(widest, search):
+    obstacle = obstacle or check_flow_assumptions(widest, search)
+    if obstacle and obstacle.cause in ("fault", "limit"):
         return obstacle, NeededLists()
-    try:
-        needed = find_needed_lists(widest, may, search)
-    except LowBoundsError as error:
-        return create_unknown("low_bounds", str(error)), NeededLists()
+    needed = find_needed_lists(widest, may, search)
+    if needed.obstacle and not obstacle:
+        obstacle = create_unknown("low_bounds", needed.obstacle)
+    if obstacle:
+        return obstacle, NeededLists(optional=(*needed.required, *needed.optional))
     assert widest.composition is not None
     if needed.required:
         required = replace_root_lists(

@@ -168,7 +168,7 @@ class _SkipBuilder:
         reaches: BinaryOperator = ">=" if direction > 0 else "<="
         thresholds = self._uses[Column(step.table, name)].thresholds
         ends = set(thresholds)
-        if self._is_open[item.target]:
+        if self._is_open[item.target] and counter.has_indirect_test:
             ends |= {*counter.constants, direction * counter.span}
         for end in sorted(ends, reverse=direction < 0):
             target = Constant(end - direction)

@@ -4,9 +4,9 @@ A status can need many inputs to reach a value at which a step counts again. The
 performs a write has left a state on which no root has acted yet, so it gets one more of each kind.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
-from retrycheck.checker.further_lists import MAX_ROOT_COUNT, FurtherResult, search_further_lists
+from retrycheck.checker.further_lists import FurtherResult, search_further_lists
 from retrycheck.checker.layers import LayeredSearch
 from retrycheck.semantics.properties.needed_marks import number_marks
 from retrycheck.slices.root_lists import (
@@ -28,20 +28,18 @@ def search_deeper_states(
     """`may` has covered the lists of `slice_`. Both it and `further` report their writes."""
     slice_ = edit_composition(slice_, reports_marks=False, reports_writes=True)
     assert slice_.composition is not None
-    lists, result = slice_.composition.root_lists, may
-    if further.covered is not None:
-        lists, result = (*lists, *further.covered[0]), join_results((may, further.covered[1]))
-    unreached, searched = set(number_marks(slice_).values()), set(map(list_sources, lists))
+    covered = ((slice_.composition.root_lists, may), *further.covered)
+    unreached, searched = set(number_marks(slice_).values()), _collect_sources(covered)
     sources = {source for item in searched for source in item}
     while True:
+        lists = [item for own, _ in covered for item in own]
+        result = join_results(result for _, result in covered)
         setups = (
             s for s in _iter_first_setups(lists, result, unreached) if len(s) >= _MIN_ROOT_COUNT
         )
         longer = {tuple(sorted((*s, source))) for s in setups for source in sources} - searched
         if not longer:
             return FurtherResult()
-        if max(map(len, longer)) > MAX_ROOT_COUNT:
-            return FurtherResult(has_all_lists=False, has_open_states=True)
         searched |= longer
         unreached -= result.collect_reached_steps()
         deeper = search_further_lists(
@@ -49,9 +47,13 @@ def search_deeper_states(
         )
         if deeper.violation or deeper.fault:
             return deeper
-        if deeper.covered is None or {list_sources(item) for item in deeper.covered[0]} != longer:
+        covered = deeper.covered
+        if _collect_sources(covered) != longer:
             return FurtherResult(has_all_lists=False, has_open_states=True)
-        lists, result = deeper.covered
+
+
+def _collect_sources(covered: Iterable[tuple[Sequence[RootList], SearchResult]]) -> set[Sources]:
+    return {list_sources(item) for lists, _ in covered for item in lists}
 
 
 def _iter_first_setups(

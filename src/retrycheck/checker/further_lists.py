@@ -1,6 +1,7 @@
 """Searches the lists of roots beyond the bounds of a composed slice, within low limits."""
 
 from collections.abc import Iterable
+from functools import cache
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -16,21 +17,21 @@ from retrycheck.slices.slices import RootList, Slice, edit_composition
 # A proof must cover the lists of this length without their faults.
 _MAX_REQUIRED_ROOT_COUNT = 4
 # The search ends at its limits before it reaches a longer list.
-MAX_ROOT_COUNT = 6
+_MAX_ROOT_COUNT = 6
 
 
 class FurtherResult(NamedTuple):
     """`violation` has the searched lists, their result and its search.
 
     With `has_short_lists`, those that a proof needs are covered. `covered` has the lists and the
-    result of a search that has ended. With `has_open_states`, the last root performs a new write.
+    result of each search that ended. With `has_open_states`, the last root performs a new write.
     """
 
     violation: tuple[tuple[RootList, ...], SearchResult, LayeredSearch] | None = None
     has_short_lists: bool = True
     has_all_lists: bool = True
     fault: str | None = None
-    covered: tuple[tuple[RootList, ...], SearchResult] | None = None
+    covered: tuple[tuple[tuple[RootList, ...], SearchResult], ...] = ()
     has_open_states: bool = False
 
     def join_result(self, other: "FurtherResult") -> "FurtherResult":
@@ -39,31 +40,47 @@ class FurtherResult(NamedTuple):
             self.has_short_lists and other.has_short_lists,
             self.has_all_lists and other.has_all_lists,
             self.fault or other.fault,
-            has_open_states=self.has_open_states or other.has_open_states,
+            self.covered + other.covered,
+            self.has_open_states or other.has_open_states,
         )
 
 
 def search_further_lists(
     slice_: Slice, root_lists: Iterable[RootList], search: LayeredSearch
 ) -> FurtherResult:
-    """After an early end, search the lists without their faults, and then only the short ones."""
+    """The short lists are likely to end with their faults, and the long ones not even without."""
     ordered = sorted(dict.fromkeys(root_lists), key=_count_roots)
-    lists = tuple(item for item in ordered if _count_roots(item) <= MAX_ROOT_COUNT)
-    faultless = tuple(dict.fromkeys(replace(item, fault_limit=0) for item in lists))
-    short = tuple(item for item in faultless if _count_roots(item) <= _MAX_REQUIRED_ROOT_COUNT)
+    short = [item for item in ordered if _count_roots(item) <= _MAX_REQUIRED_ROOT_COUNT]
+    long = [item for item in ordered[len(short) :] if _count_roots(item) <= _MAX_ROOT_COUNT]
     slice_ = edit_composition(slice_, reports_marks=False, reports_writes=True)
-    for part in dict.fromkeys((lists, faultless, short)):
-        if part:
-            trial = search.create_trial_search()
-            may = trial.run_search(replace_root_lists(slice_, part), "may")
-            if may.find_violation() is not None:
-                return FurtherResult((part, may, trial))
-            if fault := may.find_fault():
-                return FurtherResult(fault=fault)
-        if not part or is_exhaustive(may):
-            covered = (part, may) if part else None
-            return FurtherResult(has_all_lists=part == tuple(ordered), covered=covered)
-    return FurtherResult(has_short_lists=False, has_all_lists=False)
+
+    @cache
+    def search_lists(lists: tuple[RootList, ...]) -> FurtherResult:
+        if not lists:
+            return FurtherResult()
+        trial = search.create_trial_search()
+        may = trial.run_search(replace_root_lists(slice_, lists), "may")
+        if may.find_violation() is not None:
+            return FurtherResult((lists, may, trial))
+        if not is_exhaustive(may):
+            return FurtherResult(has_all_lists=False, fault=may.find_fault())
+        return FurtherResult(covered=((lists, may),))
+
+    result = search_lists(tuple(short))
+    if not result.has_all_lists:
+        faultless = search_lists(_remove_faults(short))
+        result = result.join_result(faultless._replace(has_short_lists=faultless.has_all_lists))
+    for lists in (_remove_faults(long), tuple(long)):
+        if result.violation or result.fault:
+            break
+        result = result.join_result(latest := search_lists(lists))
+        if not latest.has_all_lists:
+            break
+    return result.join_result(FurtherResult(has_all_lists=len(short + long) == len(ordered)))
+
+
+def _remove_faults(lists: Iterable[RootList]) -> tuple[RootList, ...]:
+    return tuple(dict.fromkeys(replace(item, fault_limit=0) for item in lists))
 
 
 def restrict_proof(slice_: Slice, proof: LocalResult, further: FurtherResult) -> LocalResult:

@@ -58,10 +58,14 @@ _MAX_OPPOSITE_COUNT = 4
 
 
 class NeededLists(NamedTuple):
-    """A proof must cover `required`. A violation in `optional` counts too."""
+    """A proof must cover `required`. A violation in `optional` counts too.
+
+    `obstacle` is a sentence on a higher bound that a proof needs.
+    """
 
     required: tuple[RootList, ...] = ()
     optional: tuple[RootList, ...] = ()
+    obstacle: str | None = None
 
 
 class _Condition(NamedTuple):
@@ -69,16 +73,12 @@ class _Condition(NamedTuple):
     limits: list[CounterLimit]
 
 
-class LowBoundsError(Exception):
-    """The argument is a sentence on the bound that a proof needs."""
-
-
 class _EarlyEndError(Exception):
     """A search for a witness has reached a limit."""
 
 
 def find_needed_lists(slice_: Slice, may: SearchResult, search: LayeredSearch) -> NeededLists:
-    """`may` has covered `slice_` without a violation. Raises `LowBoundsError`."""
+    """`may` has covered `slice_` without a violation."""
     assert slice_.composition is not None
     finder = _ListFinder(slice_, may, search)
     finder.add_lists(is_final=False)
@@ -100,6 +100,7 @@ class _ListFinder:
         lists = self._composition.root_lists
         self._covered = {list_sources(item): item.fault_limit for item in lists}
         self._required, self._optional = dict[Sources, int](), dict[Sources, int]()
+        self._obstacles = list[str]()
         self._large_candidates = set[tuple[Sources, ...]]()
         self._marks = number_marks(slice_)
         self._reached_marks = {sources: set[int]() for sources in self._covered}
@@ -144,7 +145,7 @@ class _ListFinder:
             for sources, fault_limit in self._optional.items()
             if fault_limit > self._required.get(sources, -1)
         ]
-        return NeededLists(required, _create_lists(optional))
+        return NeededLists(required, _create_lists(optional), next(iter(self._obstacles), None))
 
     def _find_setups(self, site: CountSite, is_final: bool) -> list[Sources]:
         """The mark of a step does not show that its count has a `when`, or fails an `assume`."""
@@ -169,7 +170,7 @@ class _ListFinder:
             return self._list_marking_setups(Mark(site.operation, site.step_index, "performed"))
         if not (setups or is_final or site.counted.when):
             assumed = " that meets `assume.invariant`" * bool(self._composition.assumed_invariant)
-            raise LowBoundsError(
+            self._obstacles.append(
                 f"No execution within the bounds{assumed} counts {site.description}. Raise "
                 "`bounds.faults` or `bounds.inputs`, or remove what cannot happen."
             )
@@ -237,15 +238,15 @@ class _ListFinder:
             return
         repeat, subject = _create_minimum(site.witness, 2), f"`{site.counted.counter}` needs"
         if isinstance(site.counted.amount, Constant):
-            _check_item_count(self._operations[site.operation], site, count)
+            self._obstacles += _iter_short_lists(self._operations[site.operation], site, count)
         if count - 1 <= max(MAX_RAISED_FAULT_BOUND, fault_bound):
             yield setup, count - 1
         elif self._can_repeat_by_faults(site, repeat, setup, is_final):
-            raise LowBoundsError(_describe_bound(subject, count - 1, "faults"))
+            self._obstacles.append(_describe_bound(subject, count - 1, "faults"))
         if count > max(MAX_RAISED_INPUT_BOUND, input_bound):
             candidates = _list_parts(_add_sources(setup, setup), (setup,))
             if self._find_unguarded_roots([site], repeat, candidates, is_final):
-                raise LowBoundsError(_describe_bound(subject, count, "inputs"))
+                self._obstacles.append(_describe_bound(subject, count, "inputs"))
             return
         total = _add_sources(*[setup] * count)
         # The search can have reached the count with `setup` only by its faults.
@@ -350,12 +351,12 @@ def _list_needed_counts(
     ]
 
 
-def _check_item_count(operation: Operation, site: CountSite, count: int) -> None:
+def _iter_short_lists(operation: Operation, site: CountSite, count: int) -> Iterator[str]:
     """A loop could pass the limit alone, with a longer list."""
     steps = map_iterations(operation.steps)
     for iteration in steps.get(site.step_index, ()) if site.step_index is not None else ():
         if len(operation.input.lists[iteration.field].elements) < count:
-            raise LowBoundsError(
+            yield (
                 f"The search found no violation, but the counter `{site.counted.counter}` needs a "
                 f"list of {count} elements to pass the limit in its condition. Give "
                 f"{operation.name} `bounds: {{items: {count}}}`."

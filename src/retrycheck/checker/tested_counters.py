@@ -29,7 +29,7 @@ class TestedCounter:
     """`constants` are the integers from which the operands of its comparisons are computed.
 
     `span` is the largest distance that it may have to move until one of them changes its result.
-    With `has_indirect_test`, one has a copy of the counter, or a second operand that is no literal.
+    With `has_indirect_test`, one has a copy of the counter, or a further operand than its addend.
     `equated` has the literals of those that are `==` or `!=`.
     """
 
@@ -112,7 +112,9 @@ class CounterTests:
         factor = max(map(operands.count, operands))
         counter.span = max(counter.span, abs(total), factor * (max(constants) - min(constants)))
         counter.constants |= constants
-        counter.has_indirect_test |= comparison.locations != {location}
+        moves = (item.sources for item in self._by_target[location] if location in item.sources)
+        others = comparison.locations.difference([location], *moves)
+        counter.has_indirect_test |= bool(others) or location not in comparison.locations
         counter.equated |= constants if node.operator in ("==", "!=") else set()
 
 
