@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.intent.test_call_chains import decide_chain
 from tests.support.models import load_document
 from tests.support.runs import run_model
 
@@ -44,6 +45,10 @@ def test_chain_past_the_limit_is_refused(has_topics):
     assert check_chain(49, has_topics) == ("unknown", "unsupported_feature")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a state exceeds the kernel's cells")
 def test_chain_of_the_most_operations_is_proven():
     assert check_chain(48, has_topics=True) == ("proven", None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it exceeds the kernel's inputs")
+def test_chain_of_the_most_calls_is_proven(monkeypatch):
+    assert decide_chain(48, "order_id", 100_000, monkeypatch).verdict == "proven"
