@@ -12,5 +12,7 @@ With the faults, that search ended early for 9 correct test flows and none of th
 | Always an assumption | Enough unrelated steps would turn a fault of three roots into a proof |
 | Unknown for up to four roots without faults, else the assumption `unsearched-roots` | **Chosen.** A declared `bounds.inputs` turns that unknown into the assumption too, so no design becomes impossible to prove |
 
+With only the low limits, that unknown also hit a correct model of three operations, whose three roots have 2.9 million states. So the lists that a proof needs get the full limit after an early end.
+
 - **Cost.** Those 72 flows took 22.6 CPU-seconds in place of 21.8, together with two other fixes, in one run each.
 - **Tests.** The last three of `tests/intent/test_flows.py`.

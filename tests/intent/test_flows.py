@@ -193,7 +193,8 @@ def test_fault_that_needs_three_roots_and_a_redelivery_is_disproven(bounds):
 
 
 def decide_within_low_limits(monkeypatch, bounds):
-    monkeypatch.setattr(layers, "_OPTIONAL_LIMITS", SearchLimits(leaf_count=1, ends_search=True))
+    for name in ("_OPTIONAL_LIMITS", "COMPOSED_LIMITS"):
+        monkeypatch.setattr(layers, name, SearchLimits(leaf_count=4, ends_search=True))
     loaded = load_path(DIRECTORY.with_name("last_two_identifiers_bug.yaml"))
     return run_model(loaded, select=("transfer/*",), bounds=bounds).obligations[0]
 

@@ -111,8 +111,7 @@ def test_flow_about_a_shared_quantity_is_decided_by_the_exact_search():
 
 def test_roots_that_share_a_row_do_not_multiply_by_the_order_of_their_messages(monkeypatch):
     monkeypatch.setattr(cuts, "_MIN_SAGA_OPERATION_COUNT", cuts.MAX_OPERATION_COUNT)
-    edits = {"flows/sale/bounds": {"inputs": 2}}
-    obligation, _ = decide_saga(edit_document(build_saga(3, shares_stock=True), edits))
+    obligation, _ = decide_saga(build_saga(3, shares_stock=True))
     assert obligation.verdict == "proven"
     assert obligation.coverage.state_count < 400_000
 

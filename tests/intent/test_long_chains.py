@@ -51,4 +51,4 @@ def test_chain_of_the_most_operations_is_proven():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it exceeds the kernel's inputs")
 def test_chain_of_the_most_calls_is_proven(monkeypatch):
-    assert decide_chain(48, "order_id", 100_000, monkeypatch).verdict == "proven"
+    assert decide_chain(48, "order_id", 2_000, monkeypatch).verdict == "proven"

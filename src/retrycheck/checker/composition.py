@@ -102,7 +102,8 @@ def _misses_send(abstraction: Slice, search: LayeredSearch) -> bool:
 def _search_root_lists(slice_: Slice, search: LayeredSearch) -> SearchResult:
     """The single roots come first, since a longer list has fewer faults to confirm their marks."""
     assert slice_.composition is not None
-    slice_, lists = edit_composition(slice_, reports_writes=True), slice_.composition.root_lists
+    lists = slice_.composition.root_lists
+    slice_ = edit_composition(slice_, reports_writes=True)
     single = list(takewhile(lambda item: len(list_sources(item)) == 1, lists))
     if len(single) in (0, len(lists)):
         return search.run_search(slice_, "may")
@@ -130,7 +131,8 @@ def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     if result.findings or result.cause in ("fault", "limit"):
         return result
     lists = (*needed.optional, *slice_.composition.further_root_lists)
-    further = search_further_lists(_remove_table_invariants(slice_), lists, search)
+    is_required = result.verdict == "proven" and not slice_.composition.declares_inputs
+    further = search_further_lists(_remove_table_invariants(slice_), lists, search, is_required)
     if further.violation is None:
         deeper = search_deeper_states(_remove_table_invariants(slice_), may, further, search)
         further = further.join_result(deeper)

@@ -46,19 +46,22 @@ class FurtherResult(NamedTuple):
 
 
 def search_further_lists(
-    slice_: Slice, root_lists: Iterable[RootList], search: LayeredSearch
+    slice_: Slice, root_lists: Iterable[RootList], search: LayeredSearch, is_required: bool = False
 ) -> FurtherResult:
-    """The short lists are likely to end with their faults, and the long ones not even without."""
+    """The short lists are likely to end with their faults, and the long ones not even without.
+
+    With `is_required`, the short ones without their faults have the limits of `search`.
+    """
     ordered = sorted(dict.fromkeys(root_lists), key=_count_roots)
     short = [item for item in ordered if _count_roots(item) <= _MAX_REQUIRED_ROOT_COUNT]
     long = [item for item in ordered[len(short) :] if _count_roots(item) <= _MAX_ROOT_COUNT]
     slice_ = edit_composition(slice_, reports_marks=False, reports_writes=True)
 
     @cache
-    def search_lists(lists: tuple[RootList, ...]) -> FurtherResult:
+    def search_lists(lists: tuple[RootList, ...], is_full: bool = False) -> FurtherResult:
         if not lists:
             return FurtherResult()
-        trial = search.create_trial_search()
+        trial = search if is_full else search.create_trial_search()
         may = trial.run_search(replace_root_lists(slice_, lists), "may")
         if may.find_violation() is not None:
             return FurtherResult((lists, may, trial))
@@ -68,7 +71,7 @@ def search_further_lists(
 
     result = search_lists(tuple(short))
     if not result.has_all_lists:
-        faultless = search_lists(_remove_faults(short))
+        faultless = search_lists(_remove_faults(short), is_required)
         result = result.join_result(faultless._replace(has_short_lists=faultless.has_all_lists))
     for lists in (_remove_faults(long), tuple(long)):
         if result.violation or result.fault:
@@ -99,8 +102,8 @@ def restrict_proof(slice_: Slice, proof: LocalResult, further: FurtherResult) ->
         return create_unknown(
             "limit",
             "The search found no violation within the bounds, but reached a limit with a further "
-            "root. Declare `bounds: {inputs: 3}` to cover three roots within higher limits, or "
-            "`bounds: {inputs: 2}` if no violation can need a third.",
+            "root. Declare `bounds: {inputs: 2}` if no violation can need a third, or give each "
+            "flow only the counters that one condition relates.",
         )
     if further.has_all_lists and not slice_.composition.omits_further_lists:
         return proof
