@@ -155,6 +155,10 @@ def verify_failover_after_fallback(pair, is_paused):
     pair.stop_replication()
     set_synchronous_standbys(pair.primary, "")
     wait_until(lambda: pair.primary.query(count_keepers("<>")) == [(2 - is_paused,)])
+    if not is_paused:
+        # It has seen the row of the first server, and must not learn the count of the next run.
+        time.sleep(4 * CHECK_INTERVAL_SECONDS)
+        second.process.send_signal(signal.SIGSTOP)
     (run_id,) = writes.write_runs(first, 1)
     kill_process_tree(first.process.pid)
     pair.fail_over()

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from retrycheck.service.storage.acknowledgements.directory import get_default_path
 from tests.service.test_lost_commits import delete_files, empty_store, wait_for_refused_start
 from tests.service.test_projects import Project
 from tests.support.acknowledged_writes import (
@@ -84,12 +85,12 @@ def read_files(directory):
 
 
 @pytest.mark.parametrize(
-    ("is_started_first", "prelude"),
-    [(False, ""), (True, ""), (True, SLOW_DELETIONS)],
-    ids=["restore first", "start first", "start first, slow deletions"],
+    ("is_started_first", "prelude", "is_overwritten"),
+    [(False, "", False), (True, "", False), *((True, SLOW_DELETIONS, b) for b in (False, True))],
+    ids=["restore first", "start first", "slow deletions", "earlier checkpoint"],
 )
 def test_move_with_the_default_log_directory_keeps_the_later_writes(
-    machine, postgres, is_started_first, prelude
+    machine, postgres, is_started_first, prelude, is_overwritten
 ):
     writes = AcknowledgedWrites(machine, server := machine.start_named_server("a", ""))
     path = machine.write_backup()
@@ -98,10 +99,17 @@ def test_move_with_the_default_log_directory_keeps_the_later_writes(
     machine.select_store(postgres.get_url(postgres.create_database()))
     if is_started_first:
         wait_for_complete_log(machine.start_named_server("a", "", prelude=prelude))
+    paths = get_default_path(machine.store_url).glob("*.checkpoint") if is_overwritten else ()
+    checkpoints = {each: each.read_bytes() for each in paths}
+    assert len(checkpoints) == is_overwritten
     machine.call_admin("restore", path)
     if not is_started_first:
         machine.start_named_server("a", "")
     writes.verify_writes(server)
+    # Another server of that directory can write the checkpoint that it had before the restore.
+    for each, content in checkpoints.items():
+        (staged := each.with_suffix(".old")).write_bytes(content)
+        staged.replace(each)
 
     # The new log alone rebuilds the new store.
     writes.write_runs(server, 1)

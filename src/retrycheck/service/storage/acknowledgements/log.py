@@ -375,9 +375,12 @@ class AcknowledgementLog:
         saved, known = self.directory.read_checkpoint(self.identity), self.checkpoint
         if saved != self._written_checkpoint:
             self._add_checkpoint(saved)
+            # A copy from before a restore lacks its rows.
+            is_current = {i.id for i in known.identities} <= {i.id for i in saved.identities}
+            copies = [saved.copy, known.copy] if is_current else [known.copy]
             self.checkpoint = msgspec.structs.replace(
                 self.checkpoint,
-                copy=max(saved.copy, known.copy, key=lambda copy: copy.finished_at),
+                copy=max(copies, key=lambda copy: copy.finished_at),
                 keepers=known.keepers or saved.keepers,
                 identities=known.identities or saved.identities,
             )
