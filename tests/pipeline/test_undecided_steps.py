@@ -127,3 +127,38 @@ def test_check_that_only_an_unfinished_premise_led_to_is_not_that_of_the_base():
     document["services"]["orders"]["operations"]["place"]["steps"] = []
     report = asyncio.run(run_beside_unfinished_base(base, load_text(json.dumps(document)), False))
     assert get_exit_code(report, render_model(base).join_chunks(), "--allow-weakened") == 1
+
+
+FORCED_CHARGE = """
+topics:
+  charges: {fields: {id: string, force: {optional: bool}}, identity: id}
+externals:
+  psp: {idempotency: none, once_per: step}
+services:
+  orders:
+    operations:
+      place:
+        request: {fields: {id: string}, identity: id}
+        steps: {publish: charges, values: {id: input.id%s}}
+  payments:
+    tables: {inbox: {key: id, bookkeeping: true}}
+    operations:
+      charge:
+        subscribe: charges
+        steps:
+          - if: not input.force
+            then: {insert: inbox, key: input.id, on_conflict: ignore, as: first}
+          - {if: first or input.force, then: {call: psp}}
+runtime:
+  operations:
+    payments.charge: {delivery: at_least_once}
+"""
+
+
+def test_sender_with_another_literal_waits_for_its_unchanged_check():
+    base, edit = (load_text(FORCED_CHARGE % values) for values in ("", ", force: true"))
+    finished_base = render_model(base).join_chunks()
+    assert get_exit_code(render_model(edit).join_chunks(), finished_base) == 1
+    for is_cancelled, expected_code in ((False, 1), (True, 4)):
+        report = asyncio.run(run_beside_unfinished_base(base, edit, is_cancelled))
+        assert get_exit_code(report, finished_base) == expected_code

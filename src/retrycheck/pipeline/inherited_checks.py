@@ -65,6 +65,8 @@ async def finish_needed_checks(
     # A later base may have finished these checks, and then lists no step that they expose.
     undecided = map_undecided_operations(changes, new, base.model, edit.model)
     awaited_names = awaited_names.union(*undecided.values())
+    if affected_ids is not None:
+        affected_ids = affected_ids.union(*map(new.find_obligations, undecided))
     for waits_for_all in (False, True):
         has_ended = control.is_cancelled or control.overdue_task_keys - control.skipped_task_keys
         if has_ended or not awaited_names:

@@ -16,9 +16,11 @@ def list_relowered_ids(
     reports: Sequence[RenderedReport], aligned_reports: Sequence[RenderedReport]
 ) -> tuple[str, ...]:
     """Each argument has the report of the base, and that of the edit with its rollout."""
-    ids = {change.id for change in _list_changes(reports) if change.kind == "weakened"}
+    ids = {change.id for change in _list_changes(reports) if change.is_regression}
     changes = _list_changes(aligned_reports) if ids else ()
-    kept_ids = {change.id for change in changes if change.kind in ("weakened", "incomplete")}
+    kept_ids = {
+        change.id for change in changes if change.is_regression or change.kind == "incomplete"
+    }
     return () if MODEL_ID in kept_ids else tuple(sorted(ids - kept_ids))
 
 

@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from functools import cache, partial
 
+from retrycheck.analysis.footprints import get_output_channel
 from retrycheck.model.declarations import Model, Operation
 from retrycheck.model.expressions import Constant, Fresh
 from retrycheck.model.linking.indexes import find_replaced_keys
@@ -17,7 +18,8 @@ from retrycheck.report.comparison.path_counts import INCOMPLETE_CHECK
 from retrycheck.report.reading import LazyReport
 from retrycheck.report.references import get_input_key
 from retrycheck.rollout.operations import find_operation, map_work
-from retrycheck.rollout.routes import Routes, get_channel_of
+from retrycheck.rollout.routes import Routes, find_message, get_channel_of, iter_sends
+from retrycheck.rollout.written_values import map_writes
 from retrycheck.schema.changes import Change
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES
@@ -41,6 +43,8 @@ def map_undecided_operations(
                 candidates[change.id] |= frozenset(_iter_neighbors(operation, routes))
     has_open_identity = cache(partial(_has_unfinished_check, report, suffix="keeps_identity"))
     for operation in _iter_edited_workers(base, edit):
+        if _sends_other_literals(operation, base):
+            candidates[operation.name] |= {operation.name, *routes.collect_downstream(operation)}
         origins = _collect_identity_origins(operation, routes)
         candidates[operation.name] |= frozenset(filter(has_open_identity, origins))
     return remove_finished_operations(candidates, report)
@@ -72,6 +76,21 @@ def _iter_edited_workers(base: Model, edit: Model) -> Iterator[Operation]:
             is_edited = old is None or (old.topic, old.steps) != (operation.topic, operation.steps)
             if is_edited and map_work(operation, edit):
                 yield operation
+
+
+def _sends_other_literals(operation: Operation, base: Model) -> bool:
+    """A check lacks such a value, but the receiver's part of its counterexample depends on it."""
+    old = find_operation(base, operation.name)
+    old_writes = map_writes(old) if old else {}
+    messages = {
+        c.name: find_message(base, c) for c in map(get_output_channel, iter_sends(operation))
+    }
+    return any(
+        cell.kind != "table" and message and cell.member in message.fields
+        for cell, values in map_writes(operation).items()
+        for message in [messages.get(cell.owner)]
+        if values != old_writes.get(cell)
+    )
 
 
 def _collect_identity_origins(operation: Operation, routes: Routes) -> set[str]:

@@ -1,5 +1,6 @@
 """Pairs the declarations of a base with those of its edit."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property, partial
@@ -232,20 +233,29 @@ def _rename_tables(renamed: RenamedBase, service: Service) -> None:
 
 
 def _rename_outside_fields(renamed: RenamedBase, base: Model, edit: Model) -> None:
-    """A deployment cannot change what an outside sender writes, so the model renamed it."""
+    """A deployment cannot change what an outside sender writes, so the model renamed it.
+
+    All subscribers of a topic get one pairing.
+    """
+    groups = defaultdict[Channel, list[tuple[Operation, Operation]]](list)
     for name, old in renamed.map_operations().items():
         new = find_operation(edit, name)
-        if new is None or old.input == new.input or (channel := get_channel_of(new)) is None:
-            continue
-        names = pair_fields(old.input, new.input, partial(_keeps_steps, old, new))
-        if names and old.topic == new.topic:
-            old_channel = Channel(old.topic or renamed.base_names[name], channel.is_topic)
+        is_changed = new is not None and old.input != new.input and old.topic == new.topic
+        if new and is_changed and (channel := get_channel_of(new)):
+            groups[channel].append((old, new))
+    for channel, pairs in groups.items():
+        keeps_steps = partial(_keeps_steps, pairs)
+        # The subscribers of a topic can differ in the lengths of its lists.
+        pairings = {old.name: pair_fields(old.input, new.input, keeps_steps) for old, new in pairs}
+        for name, names in ((name, names) for name, names in pairings.items() if names):
+            old_name = channel.name if channel.is_topic else renamed.base_names[name]
+            old_channel = Channel(old_name, channel.is_topic)
             if not (Routes(edit).list_sends(channel) and Routes(base).list_sends(old_channel)):
                 renamed.rename_fields(name, names)
 
 
-def _keeps_steps(old: Operation, new: Operation, names: Names) -> bool:
-    return rename_input_fields(old, names).steps == new.steps
+def _keeps_steps(pairs: Iterable[tuple[Operation, Operation]], names: Names) -> bool:
+    return all(rename_input_fields(old, names).steps == new.steps for old, new in pairs)
 
 
 class _OperationMatcher:
@@ -326,6 +336,8 @@ class _OperationMatcher:
     def _is_published_to_both(self, old: Operation, new: Operation) -> bool:
         """Tell whether the base sends the same inputs to the topics of `old` and of `new`."""
         if old.topic is None or new.topic is None or old.topic not in self._base.topics:
+            return False
+        if not {old.topic, new.topic}.isdisjoint(self._base.intent.open_topics):
             return False
         fields, routes = (
             sorted(collect_read_fields(old) | {*old.input.identity}),

@@ -6,6 +6,7 @@ without `renamed_from`.
 """
 
 from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from retrycheck.model.steps import (
     Call,
     If,
     Insert,
+    Lock,
     Lookup,
     PrefixRead,
     Publish,
@@ -89,7 +91,7 @@ class RenamedBase:
         )
 
     def rename_operation(self, old_name: str, name: str, new_tables: Mapping[str, Table]) -> None:
-        """One that moves to another service keeps the tables of its old one, as copies.
+        """One that moves to another service keeps the tables and the locks of its old one.
 
         `new_tables` are those of the service of `name` in the edit.
         """
@@ -106,7 +108,9 @@ class RenamedBase:
             }
             target = self.services.get(target_name) or Service(target_name, {}, {}, b"")
             requirements = {k: replace(r, joined=None) for k, r in operation.requirements.items()}
-            operation = _rename_tables(replace(operation, requirements=requirements), names)
+            steps = map_steps(operation.steps, partial(_qualify_lock, source_name))
+            operation = replace(operation, steps=steps, requirements=requirements)
+            operation = _rename_tables(operation, names)
             self.services[target_name] = replace(
                 target,
                 tables={names[key]: source.tables[key] for key in names} | target.tables,
@@ -210,6 +214,10 @@ def rename_input_fields(operation: Operation, names: Names) -> Operation:
         {InputField(old): InputField(new) for old, new in names.items()},
     )
     return replace(operation, input=message, steps=steps, requirements=requirements)
+
+
+def _qualify_lock(service_name: str, step: Step) -> Step:
+    return replace(step, name=f"{step.name}_of_{service_name}") if isinstance(step, Lock) else step
 
 
 def _collect_tables(operation: Operation) -> set[str]:

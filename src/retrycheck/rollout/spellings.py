@@ -124,6 +124,9 @@ def _digest_step(step: Step) -> bytes:
     """Omit its index, its nested steps, the names that it binds, and the sites of `fresh()`."""
     step = map_blocks(replace(step, index=NO_INDEX), lambda _: ())
     step = map_expressions(step, _order_operands)
+    if isinstance(step, If) and step.note:
+        # After its comma, the note of a dead letter names the consumer, whose steps follow.
+        step = replace(step, note=step.note.partition(",")[0])
     if isinstance(step, Let):
         step = replace(step, bindings=tuple(("", value) for _, value in step.bindings))
     return compute_digest(replace(step, binding="") if get_binding(step) else step)

@@ -166,7 +166,7 @@ class Rollout(Record, frozen=True):
     protection that it removes. `affected_ids` is set if the base had unfinished checks: the edit
     has made no other obligation worse, nor changed an unfinished check on which one depends.
     `undecided_operations` have an edited step that the finding of an unfinished check could hide.
-    `relowered_ids` seem to be weakened only because the edit changes the parts of a derived value.
+    `relowered_ids` seem to regress only because the edit changes the parts of a derived value.
     An edit that `is_equivalent` only renames, respells and adds unread fields: it weakens nothing.
     """
 

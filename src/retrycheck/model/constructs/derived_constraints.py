@@ -49,6 +49,7 @@ class Constraints:
     """What one service says of slots. `fixed` has those that cannot hold a tuple, with the reason.
 
     `optional_pairs` has a slot of an external first. `tags` has the location of each `derive`.
+    `initial_columns` can hold a value from outside the model.
     """
 
     pairs: set[tuple[Slot, Slot]] = field(default_factory=set)
@@ -58,6 +59,7 @@ class Constraints:
     kinds: dict[str, list[str]] = field(default_factory=dict)
     results: set[Slot] = field(default_factory=set)
     looked_up: set[str] = field(default_factory=set)
+    initial_columns: set[Slot] = field(default_factory=set)
 
 
 class _Collector(SlotVisitor):
@@ -66,6 +68,8 @@ class _Collector(SlotVisitor):
         self.constraints = Constraints()
         for name, table in self.service.tables.items():
             self.convert_table(name, table)
+            columns = () if table.initial == "absent" else (*table.key, *table.columns)
+            self.constraints.initial_columns.update((*self.get_row_slot(name), c) for c in columns)
             for column, item in table.columns.items():
                 if not can_widen(column, item):
                     reason = f"the column `{column}` of `{name}` is not a `string`"
@@ -138,12 +142,14 @@ class Interface(NamedTuple):
     """`constraints` without the slots that only their service names. Most edits keep its `digest`.
 
     `classes` has the other slots that are unified, and `fixed` those that cannot hold a tuple.
+    `initial` stands for its `initial_columns`.
     `local_slots` maps each omitted slot to one of its class, if that has any.
     """
 
     constraints: Constraints
     classes: list[list[Slot]]
     fixed: set[Slot]
+    initial: set[Slot]
     local_slots: dict[Slot, Slot]
     digest: bytes
 
@@ -174,7 +180,10 @@ def _build_interface(constraints: Constraints) -> Interface:
         for slot in classes.parents.keys() - kept
         if (root := classes.find_root(slot)) in groups
     }
-    fixed = {local_slots.get(s, s) for s in constraints.fixed if s in kept or s in local_slots}
-    sets = (fixed, constraints.optional_pairs, constraints.results, constraints.looked_up)
+    fixed, initial = (
+        {local_slots.get(s, s) for s in slots if s in kept or s in local_slots}
+        for slots in (constraints.fixed, constraints.initial_columns)
+    )
+    sets = (fixed, initial, constraints.optional_pairs, constraints.results, constraints.looked_up)
     members = (list(groups.values()), constraints.kinds, [sorted(map(repr, each)) for each in sets])
-    return Interface(constraints, members[0], fixed, local_slots, compute_digest(members))
+    return Interface(constraints, members[0], fixed, initial, local_slots, compute_digest(members))

@@ -99,6 +99,7 @@ class _Solver:
             if not can_widen(name, topic.fields[name])
         }
         self._fixed = set(self._fixed_fields).union(*(part.fixed for part in parts))
+        self._initial = set[Slot]().union(*(part.initial for part in parts))
         # By the root of a class: its tags, and the classes of the values with such an argument.
         self._tags: dict[Slot, list[str]] = {}
         self._containers: dict[Slot, set[Slot]] = {}
@@ -140,9 +141,9 @@ class _Solver:
     def _unify_external_uses(self, uses: Mapping[Slot, set[Slot]], looked_up: set[str]) -> None:
         """Unify the uses of one position of an external, if a value there can be from elsewhere.
 
-        It can if a `lookup` asks for it, or if a message, a request or a result carries it.
-        Otherwise a derived key differs from all others, as one with more parts does. So does a key
-        that the derived one contains, or that cannot hold a tuple.
+        It can if a `lookup` asks for it, or if a message, a request, a result or an initial row
+        carries it. Otherwise a derived key differs from all others, as one with more parts does. So
+        does a key that the derived one contains, or that cannot hold a tuple.
         """
         ordered = [
             (position, sorted(uses[position], key=repr)) for position in sorted(uses, key=repr)
@@ -152,6 +153,7 @@ class _Solver:
             is_changed = False
             fixed = self._fixed.union(map(self._find, self._fixed & parents.keys()))
             carried = {self._find(s) for s in parents if s[0] in ("topic", "request", "result")}
+            carried.update(map(self._find, self._initial))
             for position, slots in ordered:
                 roots = dict.fromkeys(map(self._find, slots))
                 wide = [

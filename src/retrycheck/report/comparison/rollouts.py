@@ -40,10 +40,11 @@ def remove_apparent_regressions(
     is_equivalent = rollout is not None and rollout.is_equivalent
     for change in changes:
         is_still_failing = change.kind == "worse" and change.base_verdict == change.verdict
-        if change.kind == "weakened" and (is_equivalent or change.id in relowered_ids):
+        is_apparent = is_equivalent or change.id in relowered_ids
+        if change.kind == "weakened" and is_apparent:
             if causes := tuple(cause for cause in change.causes if PENDING_PHRASE in cause):
                 yield msgspec.structs.replace(change, causes=causes)
-        elif not (is_equivalent and is_still_failing):
+        elif not (is_apparent and is_still_failing):
             yield change
 
 

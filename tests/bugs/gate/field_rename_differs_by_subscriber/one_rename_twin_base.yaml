@@ -1,0 +1,14 @@
+topics:
+  orders: {fields: {id: string, order_id: string, customer: string}, identity: id}
+externals:
+  psp: {idempotency: by_key, once_per: step}
+  mail: {idempotency: by_key, once_per: step}
+services:
+  billing:
+    operations:
+      charge: {subscribe: orders, steps: {call: psp, key: [input.id, input.order_id]}}
+  notes:
+    operations:
+      notify: {subscribe: orders, steps: {call: mail, key: [input.id, input.order_id], values: {to: input.customer}}}
+runtime:
+  operations: {billing.charge: {delivery: at_least_once}, notes.notify: {delivery: at_least_once}}
