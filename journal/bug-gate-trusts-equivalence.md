@@ -10,6 +10,9 @@
 | The same, but the value leads to a second call behind the receiver's known duplicate | No step of the receiver was edited | A step that only a new literal reaches is a weakening, if its operation has a finding on that target or an opt-out |
 | A count's `when` moves into a `let` of another branch | The digest of a count ignored the paths to a `let`, and the names of members | It has both |
 | The topic of a known `out-of-order` loses its order | Only a cited duplicate had to keep its facts | Each cited step must |
+| The lock of a moved operation is another one, and the rollout took it for the same | The renamed base kept its name | A moved operation keeps its locks in its old service, as its tables |
+| Two fields of a topic are renamed, and one subscriber's key switches between them | Each subscriber chose its own pairing | One pairing must keep the steps of all |
+| A sender with an unfinished check starts to send `force: true`, which bypasses an inbox | The check omits that value, so it was unchanged and skipped | A sender with another literal waits for its checks and those of its receivers |
 | An external gains a failed outcome, which the operation ignores as it does another's | A report has one hazard for each kind and target, and the only step on that target was exempt | `merge_hazards` keeps the further reasons, and more of them are a weakening |
 
 **Searching again behind a known finding** was not built: a search would need one more check for each known finding of each edit, and a hazard has no execution to excuse.

@@ -29,3 +29,20 @@ Seeds 1 to 6 at scale 0.06 had 564 such edits, of which 3 got a new counterexamp
 
 So the generator's edits without a bug are not harmless in the gate's sense, and no rule was relaxed to meet the figure. Without the marks, 72 of 205 are still blocked. A fair measurement needs a base without findings and
 edits that a second author has labelled. One avoidable block was seen: a new literal field in a publish beside a known hazard.
+
+## On a proven base
+
+`--correct-base` declares every fact, seeds no bug, and removes each handler that is still not proven, with its callers: 70 of 941 obligations were unknown for hazards that the generator had not seeded.
+Seed 7, a tenth of the usual size, 200 edits, before and after the rule for [edits that change nothing](edits-that-change-nothing.md). The labels are the generator's.
+
+| Edits without a seeded bug | Proven base, before | After | Base with its 70 unknowns, before | After |
+|---|---|---|---|---|
+| Passed | 133 | 133 | 100 | 101 |
+| Blocked for the review of a mark | 45 | 45 | 37 | 37 |
+| Blocked by a new unknown | 7 | 7 | 31 | 31 |
+| Blocked by another weakening | 6 | 6 | 20 | 19 |
+
+No edit with a seeded bug passed. Of the six other weakenings, three opt out or lower a level, and three add a publish that leads to a `bookkeeping` delete on a table which the input also writes as work.
+Apart from marks and opt-outs, the gate so blocks 10 of 143 edits, or 7%, and misses the aim of 5%. Seven of those are verdicts of the checker, which no rule of the gate can pass.
+
+The generator never respells, so the new rule gains almost nothing here. Most blocks on the usual base come from its unknowns: the edits that were examined add a publish or a write beside a known hazard, where a second one would not show. No such rule was relaxed.

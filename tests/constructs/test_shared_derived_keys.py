@@ -1,8 +1,11 @@
 """An edit that widens a key which it shares with operations that it does not change."""
 
+from pathlib import Path
+
 import pytest
 
-from tests.support.runs import run_command
+from tests.support.models import load_path, read_expected_verdicts
+from tests.support.runs import run_command, run_model
 
 BASE = """\
 externals:
@@ -95,3 +98,20 @@ def test_key_that_becomes_derived_fails_the_rollout(tmp_path):
     edit = INBOX_BASE + SUBSCRIBER.replace("NAME", "orders")
     result = check_edit(tmp_path, edit.replace("'derive(orders, input.id)'", "input.id"), edit)
     assert "b.count_orders/rollout" in result.stdout
+
+
+def is_hazard_found(name):
+    path = Path(__file__).with_name("derived_key_hides_hazard") / f"{name}_bug.yaml"
+    verdicts = {item.id: item.verdict for item in run_model(load_path(path)).obligations}
+    (obligation_id,) = read_expected_verdicts(path)
+    return verdicts[obligation_id] != "proven"
+
+
+def test_derived_key_of_a_table_hides_no_shared_provider_key():
+    assert is_hazard_found("lost_charge")
+
+
+@pytest.mark.xfail(strict=True, reason="the lint does not follow the parts of a widened key")
+@pytest.mark.parametrize("name", ["overwrite", "mapping_row"])
+def test_derived_key_of_a_table_hides_no_other_hazard(name):
+    assert is_hazard_found(name)

@@ -41,6 +41,8 @@ class Correspondence:
         self.indexes: dict[int, int] = {}
         self.bindings: dict[str, str] = {}
         self._pending: list[tuple[Steps, Steps]] = []
+        # The consumer of a dead letter precedes the steps that it compensates.
+        self._compensations: list[tuple[tuple[int, ...], tuple[int, ...]]] = []
 
     def match_steps(self, old: Steps, new: Steps) -> bool:
         self._pending.append((old, new))
@@ -48,7 +50,10 @@ class Correspondence:
             old, new = self._pending.pop()
             if (old or new) and not (old and new and self._match_first_steps(old, new)):
                 return False
-        return len(set(self.bindings.values())) == len(self.bindings)
+        return len(set(self.bindings.values())) == len(self.bindings) and all(
+            set(map(self.indexes.get, old_indexes)) == set(indexes)
+            for old_indexes, indexes in self._compensations
+        )
 
     def rename_operand(self, operand: Expression) -> Expression:
         """A binding without a partner gets a name that no model has."""
@@ -66,7 +71,8 @@ class Correspondence:
         self.indexes[first.index] = second.index
         first = map_step_operands(first, self.rename_operand)
         if compensated := getattr(first, "compensates", ()):
-            first = replace(first, compensates=tuple(self.indexes.get(i) for i in compensated))
+            self._compensations.append((compensated, indexes := getattr(second, "compensates", ())))
+            first = replace(first, compensates=indexes)
         # The last pair is compared first, so each definition precedes its uses.
         self._pending.append((old_rest, rest))
         for member in BLOCK_MEMBERS[::-1]:

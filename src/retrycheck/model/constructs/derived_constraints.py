@@ -21,6 +21,8 @@ from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.locations import Location
 from retrycheck.schema.values import compute_digest
 
+# The kinds of slot whose value can come from another service, or from outside the model.
+CARRYING_KINDS = ("topic", "request", "result")
 # The kinds of slot that the constraints of another service can name too.
 _GLOBAL_KINDS = {*SHARED_KINDS, "derived", "argument"}
 
@@ -142,7 +144,7 @@ class Interface(NamedTuple):
     """`constraints` without the slots that only their service names. Most edits keep its `digest`.
 
     `classes` has the other slots that are unified, and `fixed` those that cannot hold a tuple.
-    `initial` stands for its `initial_columns`.
+    `initial` stands for those `initial_columns` that meet no slot of `CARRYING_KINDS`.
     `local_slots` maps each omitted slot to one of its class, if that has any.
     """
 
@@ -184,6 +186,8 @@ def _build_interface(constraints: Constraints) -> Interface:
         {local_slots.get(s, s) for s in slots if s in kept or s in local_slots}
         for slots in (constraints.fixed, constraints.initial_columns)
     )
+    carried = {classes.find_root(slot) for slot in classes.parents if slot[0] in CARRYING_KINDS}
+    initial = {slot for slot in initial if classes.find_root(slot) not in carried}
     sets = (fixed, initial, constraints.optional_pairs, constraints.results, constraints.looked_up)
     members = (list(groups.values()), constraints.kinds, [sorted(map(repr, each)) for each in sets])
     return Interface(constraints, members[0], fixed, initial, local_slots, compute_digest(members))

@@ -12,6 +12,7 @@ from collections.abc import Iterable, Mapping
 from cachetools import LRUCache
 
 from retrycheck.model.constructs.derived_constraints import (
+    CARRYING_KINDS,
     Interface,
     SlotClasses,
     describe_fixed_field,
@@ -152,7 +153,7 @@ class _Solver:
         while is_changed:
             is_changed = False
             fixed = self._fixed.union(map(self._find, self._fixed & parents.keys()))
-            carried = {self._find(s) for s in parents if s[0] in ("topic", "request", "result")}
+            carried = {self._find(s) for s in parents if s[0] in CARRYING_KINDS}
             carried.update(map(self._find, self._initial))
             for position, slots in ordered:
                 roots = dict.fromkeys(map(self._find, slots))

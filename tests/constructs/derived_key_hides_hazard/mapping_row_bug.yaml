@@ -1,5 +1,4 @@
 # A cancellation misses a payment. One read has a derived key, and without it the hazard is found.
-# expected failure: The lint does not follow a widened key through a mapping row.
 # The label is model-labelled.
 # expect orders.place/race_freedom: not_proven
 externals:

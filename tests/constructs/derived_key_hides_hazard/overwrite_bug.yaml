@@ -1,5 +1,4 @@
 # Two services overwrite one flag. One read has a derived key, and without it the hazard is found.
-# expected failure: The lint does not match the parts of a widened key of a polled row.
 # The label is model-labelled.
 # expect rollout.enable/idempotency: not_proven
 externals:
