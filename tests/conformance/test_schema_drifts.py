@@ -364,3 +364,16 @@ def test_check_admits_the_values_of_the_model(conform, database_server, change, 
     model = MODEL.replace("optional: string", "optional: [small, large]")
     for text in (sql, dump_database(database_server, sql)):
         assert conform(model, sql=text).exit_code == exit_code
+
+
+@pytest.mark.parametrize(
+    ("sql", "subjects"),
+    [
+        ("TRUNCATE TABLE other, ONLY payments CASCADE", ["table shop.payments"]),
+        ("DELETE FROM outbox", ["outbox shop.outbox"]),
+        ("DELETE FROM payments WHERE amount < 0", []),
+    ],
+)
+def test_migration_that_empties_a_table_is_unverified(conform, sql, subjects):
+    codes = conform(MODEL, sql=OUTBOX + KEYED + sql).list_codes()
+    assert codes == [f"truncation: {subject}: schema.sql" for subject in subjects]

@@ -249,3 +249,20 @@ def test_relay_publishes_each_row_that_it_marks(conform, spans, exit_code):
     traces = encode_traces(create_attempt(OUTBOX_INSERT), Span("relay", INTERNAL, {}, spans))
     result = conform(create_model(OUTBOX_STEP), traces=traces, bindings=BINDINGS)
     assert (result.exit_code, list_codes(result)) == (exit_code, ["relay"] * bool(exit_code))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no binding says who relays")
+def test_outbox_without_a_relay_is_reported(conform):
+    traces = encode_traces(create_attempt(OUTBOX_INSERT))
+    assert conform(create_model(OUTBOX_STEP), traces=traces, bindings=BINDINGS).exit_code != 0
+
+
+@pytest.mark.parametrize(("system", "codes"), [("postgresql", []), ("mysql", ["dialect"])])
+def test_schema_and_traces_have_one_dialect(conform, system, codes):
+    sql = """CREATE TABLE inbox (id varchar(9) PRIMARY KEY);
+        CREATE TABLE accounts (id int PRIMARY KEY, points int NOT NULL, state char(9) NOT NULL)"""
+    query = create_query("INSERT INTO inbox (id) VALUES (?)", system=system)
+    result = conform(
+        create_model(INSERT_STEP), sql=sql, traces=encode_traces(create_attempt(query))
+    )
+    assert list_codes(result) == codes

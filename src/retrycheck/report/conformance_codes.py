@@ -18,6 +18,9 @@ CONFORMANCE_EXPLANATIONS = {
     "known to be harmless, such as a TTL, an access method or an operator class.",
     "cascade": "SQL, unverified: a foreign key deletes or changes the table's rows when a row of "
     "another table is deleted, and the model does not show that none is.",
+    "truncation": "SQL, unverified: a migration deletes all rows of a table or an outbox.",
+    "dialect": "SQL and traces, unverified: the schema was read as PostgreSQL and the queries are "
+    "of MySQL, or the reverse.",
     "generated-column": "SQL: the database computes a column that the model's steps write.",
     "skipped-files": "SQL, a note: these files of a directory are no forward migrations.",
     "unmodelled-tables": "SQL, a note: the model lacks these tables of the schema.",

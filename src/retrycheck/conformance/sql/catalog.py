@@ -100,6 +100,7 @@ class SqlTable:
     collation: str = ""
     parent: "SqlTable | None" = None
     unknown_options: list[Token] = field(default_factory=list)
+    truncations: list[Location] = field(default_factory=list)
 
     def list_unique_indexes(self) -> list[Constraint]:
         return [item for item in self.constraints if item.kind in ("primary", "unique")]

@@ -21,7 +21,7 @@ from retrycheck.conformance.sql.scripts import Token, is_mysql_script, iter_stat
 
 _DATA_STATEMENTS = ("INSERT", "UPDATE", "DELETE", "REPLACE", "MERGE", "WITH", "SELECT", "COPY")
 _NEUTRAL_STATEMENTS = (
-    *("TRUNCATE", "RESET", "SAVEPOINT", "RELEASE", "LOCK", "UNLOCK", "GRANT", "SHOW", "REVOKE"),
+    *("RESET", "SAVEPOINT", "RELEASE", "LOCK", "UNLOCK", "GRANT", "SHOW", "REVOKE"),
     *("COMMENT", "ANALYZE", "VACUUM", "REINDEX", "CLUSTER", "REFRESH", "FLUSH", "OPTIMIZE"),
     *("SECURITY LABEL", "NOTIFY"),
 )
@@ -133,10 +133,23 @@ class _Replay:
             self._apply_definition(verb, cursor)
         elif cursor.take_phrase("DO"):
             self._check_code(read_code(cursor.take_rest(), has_body=True))
+        elif cursor.find_phrase("TRUNCATE") or (
+            cursor.find_phrase("DELETE FROM") and not Cursor(cursor.tokens).seek_phrase("WHERE")
+        ):
+            self._truncate_tables(cursor)
         elif cursor.find_phrase(*_DATA_STATEMENTS):
             self._apply_data_statement(cursor)
         else:
             cursor.expect_phrase(*_NEUTRAL_STATEMENTS)
+
+    def _truncate_tables(self, cursor: Cursor) -> None:
+        location = cursor.get_location()
+        cursor.take_phrase("TRUNCATE TABLE", "TRUNCATE", "DELETE FROM")
+        self._check_code(read_code(cursor.tokens))
+        for item in cursor.iter_items():
+            item.take_phrase("ONLY")
+            if table := self._find_table(item.take_qualified_name()):
+                table.truncations.append(location)
 
     def _apply_data_statement(self, cursor: Cursor) -> None:
         code, strings = read_code(cursor.tokens), cursor.list_strings()

@@ -1,6 +1,7 @@
 """What can lose or change the rows of a table or an outbox, apart from the steps of a model."""
 
 from collections.abc import Iterator
+from pathlib import Path
 
 from retrycheck.conformance.bindings import OutboxBinding
 from retrycheck.conformance.declarations import Service
@@ -30,6 +31,16 @@ def iter_table_defects(
                 location,
                 token.get_location(),
                 "If it loses no row and changes no key or value, `accept` this in the bindings.",
+            )
+        for source in each.truncations:
+            yield Finding(
+                "unverified",
+                "truncation",
+                f"{subject}: {Path(source.file).name}",
+                "This migration deletes all rows, which the model takes to stay.",
+                location,
+                source,
+                "If no input that needs one can still arrive, `accept` this in the bindings.",
             )
         for trigger in _list_triggers(each):
             message = "A trigger, rule or policy of the table runs code that is not compared."

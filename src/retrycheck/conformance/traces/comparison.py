@@ -56,6 +56,10 @@ def compare_traces(
         attempts = [attempt for name in names for attempt in store.iter_attempts(name)]
         context = ServiceContext(service, bindings, catalog)
         findings += _ServiceComparison(model, context, reader, attempts, counts).iter_findings()
+    if catalog is not None and reader.dialects == {not catalog.is_mysql}:
+        message = "The schema was read in another dialect than the queries of the traces have."
+        hint = "Set `dialect` in the bindings."
+        findings.append(Finding("unverified", "dialect", "schema", message, hint=hint))
     if other_names := sorted(store.traces.keys() - used_names):
         message = f"The spans of these services were not compared: {', '.join(other_names)}."
         hint = "If one is a service of the model, set that service's `name` in the bindings."

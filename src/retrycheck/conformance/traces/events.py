@@ -164,6 +164,8 @@ class EventReader:
 
     def __init__(self, bindings: Bindings, literals: Iterable[str]) -> None:
         self._bindings = bindings
+        # Whether a query is of MySQL, for each dialect that one has.
+        self.dialects = set[bool]()
         self.literals = {
             form: literal
             for literal in (*literals, "true", "false")
@@ -231,6 +233,7 @@ class EventReader:
             if not (match := _DRIVER_SPAN.fullmatch(name)):
                 return (Event("unknown", mode=f"the query {name[:40]} without its text"),)
             text = match["end"] or ""
+        self.dialects.add(is_mysql)
         statements, constants = parse_query(text, is_mysql)
         attributes.update(constants)
         count = get_attribute(
