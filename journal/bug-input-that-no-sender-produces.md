@@ -9,5 +9,5 @@ All labels are model-labelled.
 - **Fix.** A summary has the guards of the send on the values that it copies. A trace with an input that fails the guards of every sender gives unknown, unless the channel is `open`.
   The search is first repeated with only inputs that pass, so a real fault stays disproven. A second refresh of a copy under a lock gives unknown too.
 - **Not needed.** A request and a webhook that both set `paid` were already unknown.
-- **Left.** A guard of an earlier service is not followed through a relay.
+- **Left.** A guard is followed through at most three relays, and not through a stored row.
 - **Tests.** `tests/bugs/false_alarms/input_that_no_sender_produces` and `refreshed_copy`.

@@ -17,5 +17,5 @@
 - **Repeated calls.** A call with `retry` was not tested at first, since its second sending can follow the exposure, and neither was a repeat in `on_timeout`.
   Testing only the first sending would not do: it can be lost. At a `by_key` external without `retention`, a call that is no replay shows that each earlier one was lost.
   So the test now applies to all of them, and exempts a replay.
-- **Left.** After a lost call of any other target, a root can name the value.
+- **Left.** After a lost call, a root can name the value before any other step.
 - **Test.** `tests/intent/flows/regressions/unexposed_identifier_*`.

@@ -9,16 +9,19 @@ from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.reachability import collect_reached_steps
 from retrycheck.model.declarations import FieldType, Operation
 from retrycheck.model.expressions import Binary, Constant, Expression, InputField, iter_nodes
+from retrycheck.model.rewriting import replace_operands
 from retrycheck.model.steps import Delete, Fail, PrefixRead, Read, Return, Update, Write
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
-from retrycheck.relations.send_summaries import SingleKeyFinder
+from retrycheck.relations.send_summaries import SendSummary, SingleKeyFinder
 from retrycheck.relations.views import derive_relation
 from retrycheck.schema.edits import Edit
 from retrycheck.slices.approximations import SliceApproximation
 from retrycheck.slices.sent_conditions import SentConditions
 
 _Literals = frozenset[tuple[str, Constant]]
+# The tests of a publisher are followed through this many relays.
+_MAX_RELAY_COUNT = 3
 
 
 def iter_input_approximations(
@@ -77,16 +80,42 @@ def _collect_conditions(
         return all(n.name in used for n in iter_nodes([guard]) if isinstance(n, InputField))
 
     sends = relations.send_summaries.get(channel, [])
-    if not any(is_used(guard) for send in sends for guard in send.guards):
+    guards = {send: _collect_guards(relations, send, _MAX_RELAY_COUNT) for send in sends}
+    if not any(is_used(guard) for own in guards.values() for guard in own):
         return {None: ()}
     conditions = {
         (
-            *sorted(filter(is_used, send.guards), key=repr),
+            *sorted(filter(is_used, guards[send]), key=repr),
             *(Binary("==", InputField(n), v) for n, v in sorted(send.literals) if n in tested),
         )
         for send in sends
     }
     return {None: () if () in conditions else tuple(sorted(conditions, key=repr))}
+
+
+def _collect_guards(relations: Relations, send: SendSummary, depth: int) -> frozenset[Expression]:
+    """Add the guards that every publisher of its source has on the fields that `send` copies."""
+    source = send.source
+    if not (depth and send.forwarded_fields and source.is_topic):
+        return send.guards
+    common = _collect_common_guards(relations, source, depth - 1)
+    fields: dict[Expression, Expression] = {
+        InputField(old): InputField(new) for new, old in sorted(send.forwarded_fields)
+    }
+    return send.guards.union(
+        replace_operands(guard, fields)
+        for guard in common
+        if all(node in fields for node in iter_nodes([guard]) if isinstance(node, InputField))
+    )
+
+
+def _collect_common_guards(relations: Relations, topic: Channel, depth: int) -> set[Expression]:
+    sends = [] if topic.name in relations.open_topics else relations.send_summaries.get(topic, [])
+    common = set(_collect_guards(relations, sends[0], depth)) if sends else set()
+    for send in sends[1:]:
+        if common:
+            common &= _collect_guards(relations, send, depth)
+    return common
 
 
 def _list_unique_edits(operation: Operation, fields: tuple[str, ...]) -> tuple[Edit, ...]:

@@ -3,6 +3,7 @@
 from retrycheck.model.compiler.blocks import Block, BlockCompiler
 from retrycheck.model.constructs import dead_letters, kafka_transactions, messages, workflows
 from retrycheck.model.constructs.topics import read_subscription
+from retrycheck.model.constructs.unique_indexes import reuse_index_keys
 from retrycheck.model.syntax.nodes import Node, get_entries
 
 
@@ -27,7 +28,7 @@ def compile_body(blocks: BlockCompiler, operation: Node) -> Block:
     blocks.scope.operand_types = {} if is_durable else None
     body = blocks.compile_block(entries.get("steps"))
     if is_durable:
-        body = workflows.record_activities(blocks, body)
+        body = workflows.record_activities(blocks, reuse_index_keys(blocks, body))
     elif subscription.is_transactional:
         body = kafka_transactions.defer_publishes(blocks, entries, subscription, body)
     if last_delivery:

@@ -21,6 +21,7 @@ from retrycheck.model.expressions import (
     BindingMember,
     Constant,
     Expression,
+    InputField,
     RowColumn,
     is_stable,
     join_conditions,
@@ -37,6 +38,7 @@ from retrycheck.model.steps import (
     Transaction,
     Update,
     iter_steps,
+    map_steps,
 )
 from retrycheck.schema.locations import Location
 
@@ -64,6 +66,29 @@ def compile_indexed_row(
         reader.report(entries["key"], "key-arity", message, hint)
     blocks.indexed_steps[index] = index_name
     return name, table, tuple(term.expression for term in key), Definition("row", columns=types)
+
+
+def reuse_index_keys(blocks: BlockCompiler, steps: Block) -> Block:
+    """Let a write of a row that was read by an index use that index, and test its primary key.
+
+    A workflow needs that, since its history keeps the members of a read but not their row.
+    """
+    all_steps = list(iter_steps(steps))
+
+    def convert_step(step: Step) -> Step:
+        if not isinstance(step, Update | Delete) or step.index in blocks.indexed_steps:
+            return step
+        types = blocks.context.tables.get(step.table)
+        row = types and types.indexes and find_source_row(all_steps, step, types.table.key)
+        reads = [item for item in all_steps if isinstance(item, Read) and item.binding == row]
+        if not (types and row) or len(reads) != 1 or reads[0].index not in blocks.indexed_steps:
+            return step
+        if not all(isinstance(part, InputField | Constant) for part in reads[0].key):
+            return step
+        blocks.indexed_steps[step.index] = blocks.indexed_steps[reads[0].index]
+        return replace(_restrict_to_key(step, types.table.key, step.key), key=reads[0].key)
+
+    return map_steps(steps, convert_step) if blocks.indexed_steps else steps
 
 
 def lower_statements(
