@@ -44,7 +44,7 @@ A third of the queued faults are found by the serial comparisons of a slice, whi
 
 No labelled correct model, and none of 1,013 wholly proven test models, lost a proof. The company with flows lost about 110 of 8,080 proofs, and an independent one about 100 of 6,915.
 
-A serial cold plan of the company with flows took 102 CPU-seconds in place of 78, in single runs on a loaded machine. The forwarded form has 7 of the difference, and the [jobs that meet elsewhere](bug-second-selector-hides-fault.md) 10. Those had 26, until their copies lost the steps that they share.
+A serial cold plan of the company with flows took 102 CPU-seconds in place of 78, in single runs on a loaded machine. The forwarded form has 7 of the difference, and the [jobs that meet elsewhere](bug-second-selector-hides-fault.md) 10. Those had 26, until their copies lost the steps that they share. The shared writes were put back after that measurement: without a claim, a copy had a false race.
 
 ## Left open
 

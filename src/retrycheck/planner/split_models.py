@@ -14,7 +14,7 @@ from retrycheck.model.declarations import Message, Model, Operation, Service
 from retrycheck.model.intent import OperationCounts
 from retrycheck.model.linking.indexes import find_changed_facts, update_entries, update_sorted
 from retrycheck.model.rewriting import map_count_expressions, remove_steps
-from retrycheck.model.steps import Call, Let, get_step_target, iter_steps
+from retrycheck.model.steps import Call, Let, Write, get_step_target, iter_steps
 from retrycheck.model.type_channels import (
     get_message_type,
     list_message_types,
@@ -230,7 +230,7 @@ def _split_service(
     }
     for name, _, selector in receivers:
         if not selector.has_meeting_jobs:
-            handlers[name] = _remove_shared_work(handlers[name])
+            handlers[name] = _remove_shared_sends(handlers[name])
     operations, counts = {}, {}
     for name, group in handlers.items():
         for handler in group:
@@ -255,8 +255,11 @@ def _split_service(
     )
 
 
-def _remove_shared_work(handlers: list[Operation]) -> list[Operation]:
-    """Keep the work of one job alone, and what that depends on. A wide handler has mostly other."""
+def _remove_shared_sends(handlers: list[Operation]) -> list[Operation]:
+    """Remove each send or call of several jobs on which no step of one job depends.
+
+    Their traces are most of the cost of a wide handler. A shared write can exclude a race.
+    """
     flows = list(map(get_data_flow, handlers))
     jobs = [frozenset(s.index for s in flow.steps if is_marked_as_work(s)) for flow in flows]
     counts = Counter(index for job in set(jobs) for index in job)
@@ -265,6 +268,7 @@ def _remove_shared_work(handlers: list[Operation]) -> list[Operation]:
         own = [flow.steps[index] for index in job if counts[index] == 1]
         kept = {step.index for each in own for step in (each, *flow.list_dependencies(each))}
         kept.update(index for step in own for index in getattr(step, "compensates", ()))
+        kept.update(index for index in job if isinstance(flow.steps[index], Write))
         # A step can enclose others, in its handler of an error or a timeout.
         removed = {i for i in job if kept.isdisjoint(s.index for s in iter_steps((flow.steps[i],)))}
         results.append(replace(handler, steps=remove_steps(handler.steps, removed)))
