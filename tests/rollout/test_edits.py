@@ -48,6 +48,13 @@ class OverdueExecutor(InlineExecutor):
         return create_unknown("deadline", "The deadline passed.")
 
 
+class OverdueAuditExecutor(InlineExecutor):
+    async def run_check(self, task_key, task):
+        if task.slice.goal.operation.startswith("audit."):
+            return create_unknown("deadline", "The deadline passed.")
+        return await super().run_check(task_key, task)
+
+
 class StalledExecutor(InlineExecutor):
     async def run_check(self, task_key, task):
         await asyncio.Event().wait()
@@ -200,6 +207,25 @@ def test_finding_that_an_overdue_base_may_have_too_is_no_counterexample():
     assert not add_rollout(deployment.report, rollout).is_complete
     overdue_report = asyncio.run(run_model(deployment.base))
     assert is_proven(asyncio.run(check_rollout(deployment.run_model, *arguments, overdue_report)))
+
+
+def test_counterexample_stands_beside_an_overdue_check_of_another_service():
+    audit = """ services:
+   audit:
+     tables: {totals: {key: order_id, columns: {count: int}}}
+     operations:
+       count:
+         subscribe: orders
+         steps: [{update: totals, key: input.order_id, set: {count: row.count + 1}}]
+"""
+    deployment = Deployment("key_gets_prefix", (" services:\n", audit))
+    deployment.pipeline, deployment.cache = Pipeline(), MemoryCache()
+    deployment.executor = OverdueAuditExecutor()
+    assert not asyncio.run(deployment.run_model(deployment.base)).is_complete
+    (obligation,) = deployment.check_rollout().obligations
+    assert (obligation.verdict, obligation.check_cause) == ("disproven", "deadline")
+    assert obligation.counterexample
+    assert deployment.list_changes() == [("new", True)]
 
 
 def test_cancellation_leaves_the_comparison_incomplete():

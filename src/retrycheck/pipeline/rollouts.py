@@ -2,6 +2,8 @@
 
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import replace
+from functools import partial
+from itertools import chain
 
 import msgspec
 
@@ -73,8 +75,20 @@ async def _search_both_releases(
     rollout = check.build_rollout(opened)
     if rollout is None or all(each.is_complete for each in reports):
         return rollout
-    are_releases_complete = all(each.is_complete for each in reports[1:])
-    return mark_incomplete(rollout, _find_transient_cause(opened), are_releases_complete)
+    incomplete = [opened[index] for index in (1, 2) if not reports[index].is_complete]
+    is_checked = partial(_is_checked, incomplete)
+    return mark_incomplete(rollout, _find_transient_cause(opened), is_checked)
+
+
+def _is_checked(reports: Sequence[LazyReport], operation_name: str) -> bool:
+    """A report without obligations of `operation_name` may have them under another name."""
+    found = [report.find_obligations(operation_name).values() for report in reports]
+    causes = (
+        cause
+        for item in chain(*found)
+        for cause in (item.cause, item.check_cause, *(b.cause for b in item.blockers))
+    )
+    return all(found) and TRANSIENT_CAUSES.isdisjoint(causes)
 
 
 def _find_transient_cause(reports: Sequence[LazyReport]) -> UnknownCause:

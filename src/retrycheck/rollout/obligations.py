@@ -1,6 +1,6 @@
 """Words the verdict of `<operation>/rollout`."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -11,6 +11,7 @@ from retrycheck.rollout.hazards import Hazard
 from retrycheck.rollout.issues import Issue, get_family
 from retrycheck.rollout.traces import TraceWriter, describe_names
 from retrycheck.schema.findings import FindingReport
+from retrycheck.schema.goals import OLD_RELEASE_SUFFIX
 from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.locations import Location
 from retrycheck.schema.options import RunOptions
@@ -101,16 +102,18 @@ def build_obligation(
     return replace(proof, verdict="unknown", reason=reason, cause=cause, check_cause=cause)
 
 
-def mark_incomplete(rollout: Rollout, cause: UnknownCause, are_releases_complete: bool) -> Rollout:
+def mark_incomplete(
+    rollout: Rollout, cause: UnknownCause, is_checked: Callable[[str], bool]
+) -> Rollout:
     """Account for a run that ended early by `cause`.
 
-    A counterexample stands only if the reports of both releases are complete, since one of them may
-    have that finding alone. Any other failure may change once all checks have ended.
+    A counterexample stands only if each of its operations `is_checked` in both releases, since one
+    of them may have that finding alone. Any other failure may change once all checks have ended.
     """
     reason = f"{_PREFIX}, it is not decided, since a check of either release or both ended early."
     obligations, advice = [], dict(rollout.advice)
     for item in rollout.obligations:
-        if item.verdict == "disproven" and are_releases_complete:
+        if item.verdict == "disproven" and all(map(is_checked, _collect_operations(item))):
             item = replace(item, check_cause=cause)
         elif item.verdict != "proven" and item.cause not in TRANSIENT_CAUSES:
             advice.pop(item.id, None)
@@ -128,6 +131,15 @@ def mark_incomplete(rollout: Rollout, cause: UnknownCause, are_releases_complete
             )
         obligations.append(item)
     return replace(rollout, obligations=tuple(obligations), advice=advice)
+
+
+def _collect_operations(obligation: ObligationReport) -> set[str]:
+    names = {obligation.id.removesuffix(ROLLOUT_SUFFIX)}
+    for segment in (segment for finding in obligation.findings for segment in finding.segments):
+        names.add(segment.goal.operation)
+        names.update(event.operation for event in segment.events if event.operation)
+        names.update(event.step.operation for event in segment.events if event.step)
+    return {name.removesuffix(OLD_RELEASE_SUFFIX) for name in names}
 
 
 def create_fault_rollout(reason: str) -> Rollout:
