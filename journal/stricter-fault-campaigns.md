@@ -8,6 +8,6 @@
 | "no valid token" counted as a revocation | A lost token | It counts only after an attempt that failed otherwise |
 | The fleet only printed the exceptions of servers and planners | A crash that a retry hides | A `KeyError` or the like fails the campaign |
 
-- The fleet also has three gate clients again.
+- The fleet also has three gate clients again. One campaign on SQLite, with killed planners and 387 runs, passed these checks and broke no promise.
 - **Rejected.** Counting the resubmissions within the 300 s of the recovery, as at first. They are new work, and on slow cores the checker then blamed runs that had long ended.
   Failing for every logged exception: a lost connection is logged as one.
