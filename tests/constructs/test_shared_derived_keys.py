@@ -107,11 +107,11 @@ def is_hazard_found(name):
     return verdicts[obligation_id] != "proven"
 
 
-def test_derived_key_of_a_table_hides_no_shared_provider_key():
-    assert is_hazard_found("lost_charge")
+@pytest.mark.parametrize("name", ["lost_charge", "overwrite"])
+def test_derived_key_of_a_table_hides_no_shared_provider_key(name):
+    assert is_hazard_found(name)
 
 
 @pytest.mark.xfail(strict=True, reason="the lint does not follow the parts of a widened key")
-@pytest.mark.parametrize("name", ["overwrite", "mapping_row"])
-def test_derived_key_of_a_table_hides_no_other_hazard(name):
-    assert is_hazard_found(name)
+def test_derived_key_of_a_table_hides_no_other_hazard():
+    assert is_hazard_found("mapping_row")

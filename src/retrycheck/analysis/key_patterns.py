@@ -57,10 +57,12 @@ class Origin(NamedTuple):
 
     @property
     def is_field(self) -> bool:
-        """Whether it can equal any other field. One whose name is no identifier equals itself."""
-        return (
-            self.name.startswith(_FIELD_PREFIX) and self.name[len(_FIELD_PREFIX) :].isidentifier()
-        )
+        """Whether it can equal any other field. One whose name is no identifier equals itself.
+
+        The parts into which `derive` widens a field are fields too.
+        """
+        name = self.name.removeprefix(_FIELD_PREFIX)
+        return name != self.name and name.partition("~")[0].isidentifier()
 
     @property
     def is_stored(self) -> bool:
