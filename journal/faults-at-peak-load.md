@@ -11,7 +11,7 @@ The smallest deployment that survives each fault has three store nodes, two serv
 
 The first run saturated the servers, so it could not tell a fault's cost from the backlog's. The second gives each fault a load of its own, and then runs the soak.
 
-3. Does ten times the company get a clear refusal from a server of 8 GiB?
+A server of 8 GiB was added later, to see whether ten times the company gets [a clear refusal](bug-model-exhausts-planners.md).
 
 ## Ten minutes of peak load
 
