@@ -23,6 +23,17 @@ A skip omits the counts of the skipped inputs, which can break a correct conditi
 - One whose thresholds the bounds reach skips only for upper limits, unless a step resets it.
 - The counts of the moving write are added for the skipped inputs, in each condition that they can only help.
 
+## A second independent test
+
+A model then got six further variants proven (`distant_threshold_*` in `tests/intent/flows/regressions`).
+
+| Variant | Cause | Fix |
+|---|---|---|
+| A negative or signed addend, or `total - fee` | The direction of a skip came from the spelling | It comes from the range of the added value, and is both if the types leave that open |
+| A `delete` and an `insert` of the next value | Only updates skipped | Each write does |
+| An amount that a test against the counter limits | It counted as one that can move the counter by any distance | Any test of an amount ends that |
+| A row whose key has the counter, and a read of a literal key | No comparison names the threshold | The keys at one position of a target count as compared |
+
 ## Counters without arithmetic
 
 Further variants had a status that each ride advances, with a bonus at its first and its sixth value. All five were proven. So a list of three or more roots that is the first to

@@ -59,6 +59,8 @@ def _iter_restrictions(
             restricted = replace(
                 restricted, operation=_separate_messages(restricted, approximation)
             )
+        elif approximation.kind == "applies_transient":
+            restricted = _remove_outcome(restricted, approximation)
         elif approximation.kind == "excludes_input":
             operation = ignore_unsent_inputs(restricted.operation, approximation.conditions)
             restricted = replace(restricted, operation=operation)
@@ -82,6 +84,19 @@ def _remove_status(slice_: Slice, approximation: SliceApproximation) -> Slice:
     )
     narrowed = replace(callee, outcomes=outcomes, rejections=rejections) if outcomes else callee
     return replace(slice_, callees=slice_.callees | {approximation.target: narrowed})
+
+
+def _remove_outcome(slice_: Slice, approximation: SliceApproximation) -> Slice:
+    if (external := slice_.externals.get(approximation.target)) is None:
+        return slice_
+    outcomes, failed = (
+        tuple(outcome for outcome in names if outcome != approximation.subject)
+        for names in (external.outcomes, external.failed_outcomes)
+    )
+    narrowed = (
+        replace(external, outcomes=outcomes, failed_outcomes=failed) if outcomes else external
+    )
+    return replace(slice_, externals=slice_.externals | {approximation.target: narrowed})
 
 
 def _separate_messages(slice_: Slice, approximation: SliceApproximation) -> Operation:

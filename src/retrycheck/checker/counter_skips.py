@@ -23,7 +23,6 @@ from retrycheck.model.expressions import (
     Expression,
     InputField,
     RowColumn,
-    Unary,
     iter_nodes,
     join_conditions,
 )
@@ -50,7 +49,6 @@ from retrycheck.model.steps import (
 )
 from retrycheck.planner.intent.data_conditions import create_choice_test
 from retrycheck.semantics.bounds.counter_starts import collect_column_uses
-from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.properties.checks import list_operations
 from retrycheck.semantics.properties.value_locations import Assignment, Location, PrefixOwner
 from retrycheck.slices.slices import INTERNAL_TARGETS, ORACLE, Slice
@@ -99,26 +97,29 @@ class _SkipBuilder:
         if isinstance(step, PrefixRead):
             return (*self._iter_offset_steps(operation, step), step)
         before, after = list[Step](), list[Step]()
-        for item in self._tests.assignments:
-            if (item.operation.name, item.step.index) != (operation.name, step.index):
-                continue
-            if item.target not in self._is_open or not item.sources:
-                continue
+        moves = (
+            (item, direction)
+            for item in self._tests.assignments
+            if (item.operation.name, item.step.index) == (operation.name, step.index)
+            if item.target in self._is_open and item.sources
+            for direction in self._tests.list_directions(item)
+        )
+        for number, (item, direction) in enumerate(moves):
             name = item.target[1]
-            if isinstance(step, Write) and (value := get_updates(step).get(name)):
+            if isinstance(step, Write):
                 # A value from an earlier read would overwrite the skip.
-                is_relative = RowColumn(name) in iter_nodes((value,))
+                is_relative = RowColumn(name) in iter_nodes((item.value,))
                 if self._tests.has_variable_addend(item.target):
-                    skips = tuple(self._iter_fixed_skips(step, item))
+                    skips = tuple(self._iter_fixed_skips(step, item, direction, number))
                 else:
-                    read, distance = self._read_distance(operation, step, name)
-                    updates = self._iter_column_skips(step, item, distance, is_relative)
+                    read, distance = self._read_distance(operation, step, str(number))
+                    updates = self._iter_column_skips(step, item, direction, distance, is_relative)
                     skips = _choose_steps(read.table, read, *updates)
                 (before if is_relative else after).extend(skips)
             elif isinstance(step, Publish | Call) and is_send(step):
-                read, _ = self._read_distance(operation, step, name)
+                read, _ = self._read_distance(operation, step, str(number))
                 counter, value = self._tests.counters[item.target], step.values[name]
-                choice, sent = _skip_sent_value(read, value, _find_direction(item), counter)
+                choice, sent = _skip_sent_value(read, value, direction, counter)
                 before += choice
                 step = replace(step, values=step.values | {name: sent})
         return (*before, step, *after)
@@ -132,14 +133,18 @@ class _SkipBuilder:
         return read, BindingMember(table, _DISTANCE)
 
     def _iter_column_skips(
-        self, step: Write, item: Assignment, distance: Expression, precedes_step: bool
+        self,
+        step: Write,
+        item: Assignment,
+        direction: int,
+        distance: Expression,
+        precedes_step: bool,
     ) -> Iterator[Update]:
         """Yield the update that stays between two literals, if the column has such a range.
 
         Some input must see each literal of an equality, so the step itself passes it.
         """
-        name, direction = item.target[1], _find_direction(item)
-        counter = self._tests.counters[item.target]
+        name, counter = item.target[1], self._tests.counters[item.target]
         value = Binary("+" if direction > 0 else "-", RowColumn(name), distance)
         reaches: BinaryOperator = ">=" if direction > 0 else "<="
         thresholds = sorted(self._uses[Column(step.table, name)].thresholds, reverse=direction < 0)
@@ -161,10 +166,11 @@ class _SkipBuilder:
                 where = Binary("or", where, condition)
             yield Update(NO_INDEX, step.table, step.key, {name: value}, where, counts=counts)
 
-    def _iter_fixed_skips(self, step: Write, item: Assignment) -> Iterator[Step]:
+    def _iter_fixed_skips(
+        self, step: Write, item: Assignment, direction: int, number: int
+    ) -> Iterator[Step]:
         """Skip to just before a constant. A sum of distances and amounts has too many cases."""
-        name, direction = item.target[1], _find_direction(item)
-        counter = self._tests.counters[item.target]
+        name, counter = item.target[1], self._tests.counters[item.target]
         reaches: BinaryOperator = ">=" if direction > 0 else "<="
         thresholds = self._uses[Column(step.table, name)].thresholds
         ends = set(thresholds)
@@ -180,7 +186,7 @@ class _SkipBuilder:
             skip = Update(
                 NO_INDEX, step.table, step.key, {name: target}, join_conditions(conditions)
             )
-            yield from _choose_steps(f"skip {step.index} {name} {end}", skip)
+            yield from _choose_steps(f"skip {step.index} {number} {end}", skip)
 
     def _iter_prefix_members(self, step: PrefixRead) -> Iterator[tuple[str, str]]:
         """Yield the table of the offsets of each member that skips, with that member."""
@@ -234,16 +240,6 @@ def _skip_sent_value(
     )
     skip = If(NO_INDEX, is_within, (Let(NO_INDEX, ((name, skipped),)),))
     return (Let(NO_INDEX, ((name, value),)), *_choose_steps(read.table, read, skip)), Binding(name)
-
-
-def _find_direction(item: Assignment) -> int:
-    """Return -1 if the assigned value subtracts something, or adds a negative literal."""
-    is_negative = any(
-        (isinstance(node, Binary | Unary) and node.operator == "-")
-        or (isinstance(node, Constant) and type(node.value) is int and node.value < 0)
-        for node in item.operands
-    )
-    return -1 if is_negative else 1
 
 
 def _iter_skipped_counts(step: Write, item: Assignment, distance: Expression) -> Iterator[Count]:

@@ -1,14 +1,26 @@
 """Finds the counters that the comparisons of a composed slice depend on, and their constants."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import cache
+from itertools import chain
 from typing import NamedTuple
 
 from retrycheck.analysis.counter_limits import sum_terms
+from retrycheck.analysis.footprints import get_key
 from retrycheck.model.declarations import FieldType, Operation
-from retrycheck.model.expressions import Binary, Constant, Expression, iter_nodes
-from retrycheck.model.steps import Read, Step, get_expressions, iter_steps
+from retrycheck.model.expressions import (
+    Binary,
+    Binding,
+    Constant,
+    Expression,
+    InputField,
+    Unary,
+    iter_nodes,
+)
+from retrycheck.model.steps import Let, Read, Step, get_expressions, get_step_target, iter_steps
 from retrycheck.semantics.properties.checks import list_operations
 from retrycheck.semantics.properties.limit_tests import COMPARISONS
 from retrycheck.semantics.properties.value_locations import (
@@ -40,7 +52,9 @@ class TestedCounter:
 
 
 class _Comparison(NamedTuple):
-    node: Binary
+    """Without `node`, it stands for the keys that steps have at one position of one target."""
+
+    node: Binary | None
     locations: set[Location]
     literals: set[int]
 
@@ -57,12 +71,12 @@ class CounterTests:
         self._free_fields = set(_iter_free_fields(slice_))
         self.counters = defaultdict[Location, TestedCounter](TestedCounter)
         growing = collect_growing_locations(slice_, self.assignments)
-        for comparison in _iter_comparisons(slice_):
+        for comparison in chain(_iter_comparisons(slice_), _iter_key_comparisons(slice_)):
             sources = self._collect_sources(comparison.locations)
             counters = {s for s in sources if s in growing or isinstance(s[0], PrefixOwner)}
             for counter in counters:
                 self._add_comparison(counter, comparison, sources)
-            if not counters and (comparison.literals - {0} or len(comparison.locations) > 1):
+            if comparison.node and (comparison.literals - {0} or len(comparison.locations) > 1):
                 self._free_fields -= sources
 
     def has_free_addend(self, assignment: Assignment) -> bool:
@@ -74,6 +88,48 @@ class CounterTests:
     def has_variable_addend(self, location: Location) -> bool:
         """Tell whether a step adds a field or another column to `location`."""
         return any({location} < item.sources for item in self._by_target[location])
+
+    def list_directions(self, item: Assignment) -> list[int]:
+        """Return 1 if the step can raise its counter, and -1 if it can lower it."""
+        lets = (step for step in iter_steps(item.operation.steps) if isinstance(step, Let))
+        definitions = [pair for step in lets for pair in step.bindings]
+        counters = {s for s in item.sources if item.target in self._collect_sources([s])}
+        if sum(self._is_counter_operand(item, node, counters) for node in item.operands) != 1:
+            return [1, -1]
+
+        @cache
+        def compute_range(node: Expression, names: frozenset[str]) -> tuple[float, float]:
+            """The counter itself is 0. `names` are those whose definitions enclose `node`."""
+            match node:
+                case Constant(value) if type(value) is int:
+                    return value, value
+                case Binary("+", left, right):
+                    first, second = compute_range(left, names), compute_range(right, names)
+                    return first[0] + second[0], first[1] + second[1]
+                case Binary("-", left, right) if counters.isdisjoint(
+                    iter_locations(item.operation, item.step, right)
+                ):
+                    first, second = compute_range(left, names), compute_range(right, names)
+                    return first[0] - second[1], first[1] - second[0]
+                case Binding(name) if name not in names:
+                    values = (value for own, value in definitions if own == name)
+                    if ranges := [compute_range(value, names | {name}) for value in values]:
+                        return min(low for low, _ in ranges), max(high for _, high in ranges)
+                case _ if self._is_counter_operand(item, node, counters):
+                    return 0, 0
+                case InputField(name):
+                    return _get_type_range(item.operation.input.fields[name])
+            return -math.inf, math.inf
+
+        low, high = compute_range(item.value, frozenset())
+        return [1] * (high > 0) + [-1] * (low < 0)
+
+    @staticmethod
+    def _is_counter_operand(item: Assignment, node: Expression, counters: set[Location]) -> bool:
+        is_operand = not isinstance(node, Binary | Unary | Binding)
+        return is_operand and not counters.isdisjoint(
+            iter_locations(item.operation, item.step, node)
+        )
 
     def _is_free(self, location: Location, visited: set[Location]) -> bool:
         """A copy is free if each step stores a free value in it."""
@@ -107,15 +163,18 @@ class CounterTests:
             constants |= self._declared.get(source, set())
             for item in self._by_target.get(source, ()):
                 constants |= _collect_integers(item.operands)
-        _, total = sum_terms(Binary("-", node.left, node.right))
-        operands = [n for n in iter_nodes((node,)) if not isinstance(n, Binary | Constant)]
-        factor = max(map(operands.count, operands))
+        total, factor = 0, 1
+        if node is not None:
+            _, total = sum_terms(Binary("-", node.left, node.right))
+            operands = [n for n in iter_nodes((node,)) if not isinstance(n, Binary | Constant)]
+            factor = max(map(operands.count, operands))
         counter.span = max(counter.span, abs(total), factor * (max(constants) - min(constants)))
         counter.constants |= constants
         moves = (item.sources for item in self._by_target[location] if location in item.sources)
         others = comparison.locations.difference([location], *moves)
         counter.has_indirect_test |= bool(others) or location not in comparison.locations
-        counter.equated |= constants if node.operator in ("==", "!=") else set()
+        counter.has_indirect_test |= node is None
+        counter.equated |= constants if node is None or node.operator in ("==", "!=") else set()
 
 
 def _iter_comparisons(slice_: Slice) -> Iterator[_Comparison]:
@@ -132,6 +191,22 @@ def _iter_comparisons(slice_: Slice) -> Iterator[_Comparison]:
                     yield _Comparison(node, left | right, literals)
 
 
+def _iter_key_comparisons(slice_: Slice) -> Iterator[_Comparison]:
+    parts = defaultdict[tuple[str, int], list[_Comparison]](list)
+    for operation in list_operations(slice_):
+        for step in iter_steps(operation.steps):
+            for position, part in enumerate(get_key(step)):
+                locations = set(iter_locations(operation, step, part))
+                literals = _collect_integers(iter_operands(operation, part))
+                parts[get_step_target(step), position].append(
+                    _Comparison(None, locations, literals)
+                )
+    for items in parts.values():
+        if any(item != items[0] for item in items):
+            locations = set[Location]().union(*(item.locations for item in items))
+            yield _Comparison(None, locations, set[int]().union(*(item.literals for item in items)))
+
+
 def _iter_expressions(slice_: Slice, operation: Operation) -> Iterator[tuple[Step, Expression]]:
     assert slice_.composition is not None
     selection = Read(0, operation.poll.table if operation.poll else "", ())
@@ -141,6 +216,15 @@ def _iter_expressions(slice_: Slice, operation: Operation) -> Iterator[tuple[Ste
         yield from ((selection, each) for each in (*count.key, count.when) if each)
     for step in iter_steps(operation.steps):
         yield from ((step, expression) for expression in get_expressions(step))
+
+
+def _get_type_range(type_: FieldType) -> tuple[float, float]:
+    if numbers := [literal for literal in type_.literals if type(literal) is int]:
+        return min(numbers), max(numbers)
+    return (
+        -math.inf if type_.minimum is None else type_.minimum,
+        math.inf if type_.maximum is None else type_.maximum,
+    )
 
 
 def _collect_integers(nodes: Iterable[Expression]) -> set[int]:

@@ -78,6 +78,10 @@ def iter_work_approximations(
         steps = (step for step in work.steps if get_step_target(step) == target)
         if all(_is_refresh(relations, flow, step) for step in steps):
             yield SliceApproximation(name, "refreshes_copy", target)
+    for target in sorted(profile.footprints[name].externals):
+        external = relations.externals[target]
+        for outcome in sorted(set(external.outcomes) & set(external.transient_outcomes)):
+            yield SliceApproximation(name, "applies_transient", target, outcome)
     yield from _iter_shared_work(relations, profile, name)
 
 

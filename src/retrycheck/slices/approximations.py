@@ -40,6 +40,7 @@ class SliceApproximation(Value, frozen=True, order=True):
     | `excludes_step` | the input channel | the index of a step that no sent literals reach |
     | `excludes_input` | the input channel, whose messages meet `conditions` | |
     | `refreshes_copy` | a table or an external that only gets values read under a lock | |
+    | `applies_transient` | an external | one of its `outcomes` that is also transient |
     | `awaits_input` | a table | an operation that writes it, and whose input the model sends |
     | `ignores_field` | a topic | a generated field that its subscribers ignore |
     | `repeats_call` | a topic | a target that its subscriber calls as `operation` does |
@@ -69,6 +70,7 @@ class SliceApproximation(Value, frozen=True, order=True):
         "excludes_step",
         "excludes_input",
         "refreshes_copy",
+        "applies_transient",
         "awaits_input",
         "ignores_field",
         "repeats_call",
@@ -188,6 +190,14 @@ def _explain_approximation(approximation: SliceApproximation, segment: Segment) 
                 return (
                     f"But each attempt only gives {target} the current state, under a lock. If a "
                     "second refresh is harmless, `accept` this finding."
+                )
+        case "applies_transient":
+            actions = (segment.trace.actions[index] for index in calls)
+            if any(action.choice == subject and action.kind != "transient" for action in actions):
+                return (
+                    f"But {target} applies that call with the outcome {subject}, which is also "
+                    f"transient. If {subject} never applies or stores anything, remove it from "
+                    "`outcomes`."
                 )
         case "awaits_input":
             if code in _WAITING_CODES and _awaits_input(approximation, segment):

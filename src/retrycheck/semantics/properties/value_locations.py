@@ -49,11 +49,12 @@ class PrefixOwner(NamedTuple):
 
 
 class Assignment(NamedTuple):
-    """`operands` are those of the assigned value, without the names of `let`."""
+    """`operands` are those of `value`, without the names of `let`."""
 
     operation: Operation
     step: Step
     target: Location
+    value: Expression
     operands: list[Expression]
     sources: set[Location]
 
@@ -64,6 +65,7 @@ def list_assignments(slice_: Slice) -> list[Assignment]:
             operation,
             step,
             target,
+            value,
             list(iter_operands(operation, value)),
             set(iter_locations(operation, step, value)),
         )

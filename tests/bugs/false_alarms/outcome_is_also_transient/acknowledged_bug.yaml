@@ -1,0 +1,25 @@
+# The handler acknowledges a transient outcome, which is also listed as applied.
+# The labels are model-labelled.
+# expect s.h/recoverability: disproven
+topics:
+  t:
+    fields: {oid: string}
+    identity: oid
+externals:
+  carrier:
+    idempotency: by_key
+    once_per: oid
+    outcomes: [ok, busy]
+    transient_outcomes: busy
+services:
+  s:
+    operations:
+      h:
+        subscribe: t
+        steps:
+        - {call: carrier, key: input.oid, as: c}
+        - if: c.outcome == busy
+          then: {return: ok}
+runtime:
+  operations:
+    s.h: {delivery: at_least_once, routing: round_robin}
