@@ -136,9 +136,10 @@ def _is_covered(conditions: _Conditions, tested: _Conditions, counter: str, chan
     tested = tuple(condition for condition in tested if counter in _collect_columns(condition))
     try:
         rows = [row for row in _list_rows(conditions, sorted(columns)) if row.get(counter)]
+        changed = (row | {counter: row[counter] + change} for row in rows)
+        # No `final_state` tests a row in which nothing has counted.
         return bool(rows) and not any(
-            all(_evaluate(test, row | {counter: row[counter] + change}) for test in tested)
-            for row in rows
+            not any(row.values()) or all(_evaluate(test, row) for test in tested) for row in changed
         )
     except (KeyError, TypeError):  # A condition compares the key, or has another operator.
         return False

@@ -1,16 +1,19 @@
 """Asks about other work that follows the timeout of a call, which may have been applied."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from functools import partial
 
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import can_reach_end
 from retrycheck.analysis.reachability import collect_reached_steps
-from retrycheck.lints.declarations import settle_by_flow
+from retrycheck.lints.attempts import Attempt, StepInstance, iter_reached_sites
+from retrycheck.lints.declarations import StepId, settle_by_flow
 from retrycheck.lints.questions.effects import follows_call, iter_effects
 from retrycheck.lints.questions.sites import (
     get_profile,
 )
 from retrycheck.model.expressions import BindingMember
+from retrycheck.model.intent import Count
 from retrycheck.model.steps import Call, Step, get_step_target, iter_steps
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
@@ -37,9 +40,28 @@ def iter_fallbacks(relations: Relations, profile: ServiceProfile, name: str) -> 
                 )
                 hazard = Hazard(name, "has_one_effect", target, reason)
                 steps = [found, *(effect for effect, _ in effects)]
-                yield (hazard := settle_by_flow(relations, hazard, steps))
+                shares_row = partial(_count_in_one_row, relations, name, (step, call), steps)
+                yield (hazard := settle_by_flow(relations, hazard, steps, shares_row=shares_row))
                 if hazard.reason:
                     break
+
+
+def _count_in_one_row(
+    relations: Relations,
+    name: str,
+    starts: Sequence[Step],
+    steps: Sequence[StepId],
+    counts: Sequence[Count],
+) -> bool:
+    """Tell whether the `counts` of `steps` have one key, if `starts` of `name` lead to them."""
+    attempt, by_step = Attempt(relations, name), dict(zip(steps, counts, strict=True))
+    sites = iter_reached_sites(StepInstance(attempt, start) for start in starts)
+    keys = {
+        site.resolve_values(count.key)
+        for site in sites
+        if (count := by_step.get((site.attempt.name, site.step.index)))
+    }
+    return len(keys) == 1
 
 
 def _list_fallback_steps(relations: Relations, flow: DataFlow, call: Call) -> list[Step]:
