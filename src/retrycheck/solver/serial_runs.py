@@ -9,6 +9,7 @@ from retrycheck.model.steps import Call, Insert, Publish, Step, Write, get_step_
 from retrycheck.model.targets import get_qualified_target
 from retrycheck.semantics.bounds.input_lists import InputList
 from retrycheck.semantics.bounds.value_domains import SliceDomains
+from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
 from retrycheck.slices.searches import ScenarioSearch
 from retrycheck.slices.slices import Slice
 from retrycheck.solver.activities import Activity, is_read_only, is_write_committed
@@ -52,6 +53,8 @@ class _SharedChooser(FreeChooser):
     def choose(self, site: Site, outcomes: Sequence[str]) -> Term:
         if site.kind in _FAULT_KINDS:
             return super().choose(site, outcomes) if self.can_crash else FALSE
+        if site.kind in (OUTCOME_MEMBER, "is_listed"):  # A resend has the choices of its call.
+            site = site._replace(round=0)
         if site not in self._choices:
             self._choices[site] = super().choose(site, outcomes)
         return self._choices[site]
