@@ -4,5 +4,5 @@
 - **How it showed.** Another team's unsafe edit exited 4 with "run it again", and without its counterexample, for as long as that component stayed. No unsafe edit passed.
 - **Cause.** A release may have a finding by itself, so a counterexample needs the checks of both. The test asked whether their whole reports were complete.
 - **Fix.** It asks that only of the operations in the counterexample and their blockers. An operation that an incomplete report lacks may have another name there, so it counts as unchecked.
-- **Left.** A rollout that is only unknown still waits for all checks, since an approval could otherwise cover a result that later changes.
+- **Left.** A rollout that is only unknown still waits for all checks, since an approval could otherwise cover a result that later changes. That is an expected failure beside the test.
 - **Test.** `test_counterexample_stands_beside_an_overdue_check_of_another_service` in tests/rollout/test_edits.py.

@@ -209,23 +209,35 @@ def test_finding_that_an_overdue_base_may_have_too_is_no_counterexample():
     assert is_proven(asyncio.run(check_rollout(deployment.run_model, *arguments, overdue_report)))
 
 
-def test_counterexample_stands_beside_an_overdue_check_of_another_service():
-    audit = """ services:
+def create_deployment_with_overdue_service(name):
+    audit = """
+ services:
    audit:
-     tables: {totals: {key: order_id, columns: {count: int}}}
+     tables: {totals: {key: id, columns: {count: int}}}
      operations:
        count:
-         subscribe: orders
-         steps: [{update: totals, key: input.order_id, set: {count: row.count + 1}}]
+         request: {fields: {id: string}, identity: id}
+         steps: [{update: totals, key: input.id, set: {count: row.count + 1}}]
 """
-    deployment = Deployment("key_gets_prefix", (" services:\n", audit))
+    deployment = Deployment(name, ("\n services:\n", audit))
     deployment.pipeline, deployment.cache = Pipeline(), MemoryCache()
     deployment.executor = OverdueAuditExecutor()
     assert not asyncio.run(deployment.run_model(deployment.base)).is_complete
+    return deployment
+
+
+def test_counterexample_stands_beside_an_overdue_check_of_another_service():
+    deployment = create_deployment_with_overdue_service("key_gets_prefix")
     (obligation,) = deployment.check_rollout().obligations
     assert (obligation.verdict, obligation.check_cause) == ("disproven", "deadline")
     assert obligation.counterexample
     assert deployment.list_changes() == [("new", True)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for every check")
+def test_hazard_stands_beside_an_overdue_check_of_another_service():
+    name = "blind_outbox_added_on_ordered_topic"
+    assert ("new", True) in create_deployment_with_overdue_service(name).list_changes()
 
 
 def test_cancellation_leaves_the_comparison_incomplete():
