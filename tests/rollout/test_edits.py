@@ -23,7 +23,7 @@ from retrycheck.rollout.replay import iter_replays
 from retrycheck.schema.options import RunOptions
 from retrycheck.slices.results import create_unknown
 from tests.support.models import load_text
-from tests.support.runs import InlineExecutor
+from tests.support.runs import InlineExecutor, render_model
 
 EDITS = Path(__file__).with_name("edits")
 OPTIONS = RunOptions()
@@ -238,6 +238,49 @@ def test_counterexample_stands_beside_an_overdue_check_of_another_service():
 def test_hazard_stands_beside_an_overdue_check_of_another_service():
     name = "blind_outbox_added_on_ordered_topic"
     assert ("new", True) in create_deployment_with_overdue_service(name).list_changes()
+
+
+EARLY_INBOX = """
+topics:
+  orders: {fields: {id: string}, identity: id}
+externals:
+  psp: {idempotency: by_key, once_per: step}
+services:
+  billing:
+    tables: {inbox: {key: id, initial: absent, bookkeeping: true}}
+    operations:
+      charge: {subscribe: orders, steps: [%s{call: psp, key: input.id}]}
+runtime:
+  operations:
+    billing.charge: {delivery: at_least_once}
+"""
+INBOX_GUARD = (
+    "{insert: inbox, key: input.id, on_conflict: ignore, as: is_new}, "
+    "{if: not is_new, then: {return: ok}}, "
+)
+
+
+@pytest.mark.parametrize(
+    "base_executor",
+    [
+        InlineExecutor,
+        pytest.param(
+            OverdueExecutor,
+            marks=pytest.mark.xfail(strict=True, reason="only a finding of the base excuses it"),
+        ),
+    ],
+)
+def test_repair_that_removes_a_guard_is_no_weakening(base_executor):
+    base, edit = (load_text(EARLY_INBOX % guard) for guard in (INBOX_GUARD, ""))
+
+    def run_model(model):
+        return Pipeline().run(model, OPTIONS, MemoryCache(), InlineExecutor())
+
+    report = render_model(edit)
+    rollout = asyncio.run(check_rollout(run_model, base, edit, OPTIONS, report))
+    base_report = render_model(base, executor=base_executor())
+    view = create_view(add_rollout(report, rollout).join_chunks(), base_report.join_chunks())
+    assert "weakened" not in {change.kind for change in view.comparison.changes}
 
 
 def test_cancellation_leaves_the_comparison_incomplete():
