@@ -34,6 +34,9 @@ A model then got six further variants proven (`distant_threshold_*` in `tests/in
 | An amount that a test against the counter limits | It counted as one that can move the counter by any distance | Any test of an amount ends that |
 | A row whose key has the counter, and a read of a literal key | No comparison names the threshold | The keys at one position of a target count as compared |
 
+That test also had four correct handlers, whose bonus has one key, go from 1 to 4 s to 78 s or more, or to a limit. So the option that was rejected above is now a first search: if the conditions
+hold whatever results the tests of those counters have, no skip is needed (`checker/free_tests.py`). The four take 0.1 to 2.1 s. A search with skips has at most 2,500 cases for each list.
+
 ## Counters without arithmetic
 
 Further variants had a status that each ride advances, with a bonus at its first and its sixth value. All five were proven. So a list of three or more roots that is the first to

@@ -4,6 +4,7 @@ A search from later rows lacks the counts of the inputs that led to those rows, 
 count before a distant threshold and another behind it. So the search is repeated with counters
 that can skip ahead. A skip omits counts, which can only help an upper limit. The other conditions
 get the skips of those counters alone that the bounds cannot take through all their values.
+No skip is needed if the conditions hold whatever results the tests of those counters have.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -15,6 +16,7 @@ from retrycheck.analysis.footprints import Channel, Column
 from retrycheck.checker.count_witnesses import iter_count_sites
 from retrycheck.checker.counter_skips import add_skips, get_skipped_counter
 from retrycheck.checker.coverage import is_exhaustive
+from retrycheck.checker.free_tests import free_counter_tests
 from retrycheck.checker.further_lists import FurtherResult, search_further_lists
 from retrycheck.checker.layers import LayeredSearch
 from retrycheck.checker.tested_counters import CounterTests
@@ -26,10 +28,14 @@ from retrycheck.semantics.bounds.counter_starts import collect_column_uses
 from retrycheck.semantics.properties.value_locations import Location, PrefixOwner
 from retrycheck.slices.results import LocalResult, create_unknown
 from retrycheck.slices.root_lists import replace_root_lists
+from retrycheck.slices.searches import SearchLimits
 from retrycheck.slices.slices import RootList, Slice, edit_composition
 
 # Three roots are searched whatever the bounds are.
 _MAX_NEAR_SPAN = 2
+# A case with distances takes some milliseconds.
+_REQUIRED_LIMITS = SearchLimits(2_500, 10_000_000, ends_search=True)
+_FURTHER_LIMITS = SearchLimits(1_000, 1_000_000, ends_search=True)
 
 
 def check_distant_thresholds(
@@ -38,23 +44,30 @@ def check_distant_thresholds(
     """Return an unknown, or what the further lists have covered. A proof needs no further one."""
     assert slice_.composition is not None
     total = FurtherResult()
-    for variant, counters in _iter_variants(slice_):
-        result = search.run_search(replace_root_lists(variant, root_lists), "may")
+    tests = CounterTests(slice_)
+    further_lists = [replace(item, fault_limit=0) for item in slice_.composition.further_root_lists]
+    for variant, counters in _iter_variants(slice_, tests):
+        if free := free_counter_tests(slice_, tests, counters):
+            lists = replace_root_lists(free, (*root_lists, *further_lists))
+            if is_exhaustive(search.create_trial_search().run_search(lists, "may")):
+                continue
+        required = search.create_trial_search(_REQUIRED_LIMITS)
+        result = required.run_search(replace_root_lists(variant, root_lists), "may")
         if result.find_fault():
             return describe_early_end(result)
         if not is_exhaustive(result):
             return _describe_counters(counters, result.find_violation() is not None)
-        lists = (replace(item, fault_limit=0) for item in slice_.composition.further_root_lists)
-        further = search_further_lists(variant, lists, search)
+        further = search_further_lists(
+            variant, further_lists, search.create_trial_search(_FURTHER_LIMITS)
+        )
         if further.violation is not None:
             return _describe_counters(counters, has_violation=True)
         total = total.join_result(further._replace(has_short_lists=True))
     return total
 
 
-def _iter_variants(slice_: Slice) -> Iterator[tuple[Slice, list[Location]]]:
+def _iter_variants(slice_: Slice, tests: CounterTests) -> Iterator[tuple[Slice, list[Location]]]:
     """Yield each slice with skips, and the counters that skip in it."""
-    tests = CounterTests(slice_)
     is_open = {name: _is_distant(slice_, tests, name) for name in _iter_slow_counters(tests)}
     all_counters = {
         name: value

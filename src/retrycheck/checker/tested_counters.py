@@ -72,7 +72,7 @@ class CounterTests:
         self.counters = defaultdict[Location, TestedCounter](TestedCounter)
         growing = collect_growing_locations(slice_, self.assignments)
         for comparison in chain(_iter_comparisons(slice_), _iter_key_comparisons(slice_)):
-            sources = self._collect_sources(comparison.locations)
+            sources = self.collect_sources(comparison.locations)
             counters = {s for s in sources if s in growing or isinstance(s[0], PrefixOwner)}
             for counter in counters:
                 self._add_comparison(counter, comparison, sources)
@@ -93,7 +93,7 @@ class CounterTests:
         """Return 1 if the step can raise its counter, and -1 if it can lower it."""
         lets = (step for step in iter_steps(item.operation.steps) if isinstance(step, Let))
         definitions = [pair for step in lets for pair in step.bindings]
-        counters = {s for s in item.sources if item.target in self._collect_sources([s])}
+        counters = {s for s in item.sources if item.target in self.collect_sources([s])}
         if sum(self._is_counter_operand(item, node, counters) for node in item.operands) != 1:
             return [1, -1]
 
@@ -145,7 +145,7 @@ class CounterTests:
             )
         )
 
-    def _collect_sources(self, locations: Iterable[Location]) -> set[Location]:
+    def collect_sources(self, locations: Iterable[Location]) -> set[Location]:
         queue = list(locations)
         sources = set(queue)
         for location in queue:
