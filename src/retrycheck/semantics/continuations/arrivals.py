@@ -178,9 +178,10 @@ class Arrivals:
         )
 
     def _is_followed(self, index: int) -> bool:
-        """For `invariants`, an unmonitored continuation passes a row on to the next one."""
+        """For `invariants`, an unmonitored continuation or poller passes a row on too."""
         context = self._context
-        is_continuation = context.lineage.parents[index] is not None
+        is_poller = context.lineage.operations[index].poll is not None
+        is_continuation = is_poller or context.lineage.parents[index] is not None
         return context.classes[index] is not None or (
             is_continuation and context.checks.monitor == "invariants"
         )

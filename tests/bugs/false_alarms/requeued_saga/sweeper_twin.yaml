@@ -1,5 +1,4 @@
 # Two pollers claim and finish the phases of a saga, and a sweeper requeues a claim that has stalled.
-# expected failure: the search gives a later poller no input after the write of a peer
 # The labels are model-labelled.
 # expect sagas.sweep/invariants: proven
 externals:
