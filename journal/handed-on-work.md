@@ -10,8 +10,8 @@ The [forwarded form](common-designs.md) took a call only if it was the subscribe
 |---|---|---|---|
 | The subscriber does other work before its call | 614 | about 75 | 0 |
 | It also sends a value that it has read | 614 | 75 | 0 |
-| It stores the message, and a poller has the steps | 491 | 100 | 6 |
-| The same, with a request that deletes finished jobs | those 100 | 92, after the first fix | 6 |
+| It stores the message, and a poller has the steps | 491 | 100 | 4 |
+| The same, with a request that deletes finished jobs | those 100 | 92, after the first fix | 4 |
 | That poller calls a request | 614 | 43 | 0 |
 | A table of jobs replaces a topic, without or with a request | 27 and 49 | 4 and 3 | 0 |
 | A relay does other work | 381 | 27 | 2 |
@@ -48,4 +48,4 @@ A serial cold plan of the company with flows took 102 CPU-seconds in place of 78
 
 ## Left open
 
-`test_design_hides_no_open_fault` in `tests/bugs/test_design_rewrites.py` lists the models. Most need a search of a slice, such as that for early inputs, and a poller's slice does not have its inserter's topic. A callee with lists gets no copy.
+`test_design_hides_no_open_fault` in `tests/bugs/test_design_rewrites.py` lists the models. Most need a search of a slice, such as that for early inputs, and a poller's slice does not have its inserter's topic. A callee with lists gets no copy. With `bookkeeping` on the table of jobs, one more is proven: a version from two counters.

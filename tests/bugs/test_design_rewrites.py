@@ -53,7 +53,7 @@ PINNED_NAMES = {
     "queue_messages": (
         "watermark_drops_deltas_bug subscription_key_without_period_bug inbox_two_topics_bug "
         "inbox_same_label_bug pending_overwrites_webhook_bug adapter_hides_lints/early_release_bug "
-        "job_before_status_bug"
+        "job_before_status_bug control_provider_key"
     ),
     "queue_messages_with_flag": "inbox_keyed_by_order_bug two_owners_decide_bug",
     "queue_messages_with_purge": "credit_net_of_fee_bug coarse_flag_on_parent_bug",
@@ -80,7 +80,7 @@ OPEN_NAMES = {
     ),
     "queue_messages": (
         "cursor_publish_bug subscriber_overtakes_call/no_shared_table_bug early_flag_branch_bug "
-        "subscriber_overtakes_call/other_column_bug bug_provider_key control_provider_key"
+        "subscriber_overtakes_call/other_column_bug"
     ),
 }
 # The inbox before a queue ends this cycle.

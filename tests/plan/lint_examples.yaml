@@ -34,6 +34,7 @@ guarded-amount: {model: bugs/lost_work/high_water_mark_drops_work/toll_row_behin
 ignored-decline: {model: bugs/dependencies/callee_ignores_decline/untested_outcome_bug, obligation: orders.place/recoverability}
 ignored-miss: {model: bugs/races/ignored_miss_variants/miss_of_delete_before_call_bug, obligation: shop.redeem/race_freedom}
 ignored-row: {model: bugs/races/work_beside_ignored_miss/message_for_absent_row_bug, obligation: shop.change/race_freedom}
+job-key: {model: bugs/lost_work/jobs_share_provider_key/bare_identifiers_bug, obligation: billing.refund/recoverability}
 lagging-read: {model: bugs/dependencies/stale_query_loses_shipment/old_value_is_sent_bug, obligation: shop.put/recoverability}
 large-expression: {model: bugs/races/work_beside_ignored_miss/ignored_flag_bug, obligation: app.h/race_freedom, rewrite: lengthen_conditions}
 late-closure: {model: bugs/races/conditional_write_variants/delete_as_check_bug, obligation: invites.accept/race_freedom}

@@ -30,6 +30,7 @@ from retrycheck.lints.forwarded_siblings import iter_forwarded_siblings
 from retrycheck.lints.guarded_amounts import iter_guarded_amounts
 from retrycheck.lints.ignored_declines import iter_ignored_declines
 from retrycheck.lints.ignored_misses import iter_ignored_misses
+from retrycheck.lints.job_keys import iter_job_keys
 from retrycheck.lints.large_expressions import iter_large_expressions
 from retrycheck.lints.late_compensations import iter_late_compensations
 from retrycheck.lints.late_copies import iter_late_copies
@@ -204,6 +205,7 @@ ANALYSES: tuple[Analysis[Any], ...] = (
         Lint("affected-rows", iter_affected_rows),
         Lint("unwritten-row", iter_unwritten_rows),
         Lint("repeated-transition", iter_repeated_transitions),
+        Lint("job-key", iter_job_keys),
         Lint("recurring-payment", iter_recurring_payments),
         Lint("guarded-input", iter_version_guards),
         Lint("guarded-amount", iter_guarded_amounts),

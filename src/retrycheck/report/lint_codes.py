@@ -350,6 +350,14 @@ LINT_TEXTS = {
         "Test the result of the update. If senders name only rows that exist, declare `initial: "
         "present` on the table. If each input is meant to send, mark the send `required`.",
     ),
+    "job-key": LintText(
+        ("recoverability",),
+        "The pollers of two tables send one external keys that can be equal, with different "
+        "literals in `values`.",
+        "A job charges under an order's identifier, and another refunds under that of a refund. "
+        "If the two are equal, the refund passes for a repeat.",
+        "Put a literal into each key, or give each field a `namespace` where it enters the model.",
+    ),
     "lagging-read": LintText(
         ("recoverability",),
         "A `lagging` read can miss a write that this input, its callee or its sender has made. The "
