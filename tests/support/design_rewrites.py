@@ -59,6 +59,18 @@ def add_tenant_to_calls(case):
     _add_tenant(case, is_in_identity=False, is_sent_to_externals=True)
 
 
+def _declare_job_table(service, table, fields, is_deleted):
+    """Return its `poll`, the step that ends a job, and the further values of a new row."""
+    columns = {field: _get_column_type(each) for field, each in fields.items()}
+    columns |= {} if is_deleted else {"is_relayed": "bool"}
+    declaration = {"key": "job_number", "columns": columns, "initial": "absent"}
+    service.setdefault("tables", {})[table] = declaration
+    if is_deleted:
+        return {"table": table}, {"delete": table, "key": "input.job_number"}, {}
+    ending = {"update": table, "key": "input.job_number", "set": {"is_relayed": True}}
+    return {"table": table, "where": "not row.is_relayed"}, ending, {"is_relayed": False}
+
+
 def _replace_outboxes(case, is_deleted):
     for name, service in case.document["services"].items():
         operations = service.get("operations", {})
@@ -68,18 +80,12 @@ def _replace_outboxes(case, is_deleted):
             if "messages" in message or step.keys() - {"publish", "outbox", "values"}:
                 continue
             topic, values, table = step["publish"], step["values"], f"jobs_of_{step['publish']}"
-            columns = {field: _get_column_type(each) for field, each in message["fields"].items()}
-            send = {"publish": topic, "values": {field: f"input.{field}" for field in columns}}
-            poll, ending = {"table": table}, {"delete": table, "key": "input.job_number"}
-            if not is_deleted:
-                columns, values = columns | {"is_relayed": "bool"}, values | {"is_relayed": False}
-                poll["where"] = "not row.is_relayed"
-                ending = {"update": table, "key": "input.job_number", "set": {"is_relayed": True}}
-            declaration = {"key": "job_number", "columns": columns, "initial": "absent"}
-            service.setdefault("tables", {})[table] = declaration
+            fields = message["fields"]
+            send = {"publish": topic, "values": {field: f"input.{field}" for field in fields}}
+            poll, ending, flags = _declare_job_table(service, table, fields, is_deleted)
             operations[f"relay_{topic}"] = {"poll": poll, "steps": [send, ending]}
             step.clear()
-            step.update(insert=table, key="fresh()", values=values)
+            step.update(insert=table, key="fresh()", values=values | flags)
             facts = case.document.setdefault("runtime", {}).setdefault("operations", {})
             facts[f"{name}.relay_{topic}"] = {"routing": "round_robin"}
 
@@ -203,15 +209,8 @@ def _add_job_table(case, service, name, is_deleted):
     if any("return" in step for block in iter_blocks(operation) for step in block):
         return None
     fields = case.document["topics"][operation["subscribe"]]["fields"]
-    columns = {field: _get_column_type(each) for field, each in fields.items()}
-    values = {field: f"input.{field}" for field in columns}
-    poll, ending = {"table": table}, {"delete": table, "key": "input.job_number"}
-    if not is_deleted:
-        columns, values = columns | {"is_run": "bool"}, values | {"is_run": False}
-        poll["where"] = "not row.is_run"
-        ending = {"update": table, "key": "input.job_number", "set": {"is_run": True}}
-    declaration = {"key": "job_number", "columns": columns, "initial": "absent"}
-    declarations.setdefault("tables", {})[table] = declaration
+    poll, ending, flags = _declare_job_table(declarations, table, fields, is_deleted)
+    values = {field: f"input.{field}" for field in fields} | flags
     declarations["operations"][f"run_{name}"] = {
         "poll": poll,
         "steps": [*operation["steps"], ending],
@@ -306,7 +305,7 @@ def queue_messages_with_purge(case):
     request = {"fields": {"job_number": "string"}, "identity": "job_number"}
     for service in case.list_services():
         for table in (each for each in service.get("tables", {}) if each.startswith("jobs_of_")):
-            delete = {"delete": table, "key": "input.job_number", "where": "row.is_run"}
+            delete = {"delete": table, "key": "input.job_number", "where": "row.is_relayed"}
             steps = [delete | {"bookkeeping": True}]
             service["operations"][f"purge_{table}"] = {"request": request, "steps": steps}
 
