@@ -54,3 +54,9 @@ A planner holds one version of each query, so it undoes each missing merge, and 
 
 Seed 9702 at `dd976039`, with 110 s between the starts of two loads. docs/performance.md has the table: of 2,004 runs, p50 was 11.5, p99 57 and the slowest 88.
 The client fell behind in the last four loads, probably because it generated the edits of the soak and checked reports meanwhile. They began 12 to 28 s late with a larger burst, so they overstate their faults.
+
+## The soak
+
+It followed on the same servers, and docs/reliability.md has its figures. Its edits share one base, or a merge queue of up to 8 on it, and the servers kept up at about the mean rate that had saturated them.
+At its end each server had 81 open files and each machine of workers 1 MB of data, and no server logged a traceback. The store did grow, [by its snapshots](bug-snapshots-fill-the-store.md).
+No planner reached its limit, so the soak does not show that their memory levels off.

@@ -1,11 +1,14 @@
 """A new planner starts from the snapshot that another server's planner has stored."""
 
+import asyncio
 import contextlib
 import json
 
 import pytest
 
+from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.schema.options import RunOptions
+from retrycheck.service.planner import snapshots
 from tests.support.cluster import kill_process_tree, wait_until
 from tests.support.nodes import create_unique_files
 from tests.support.stores import Store
@@ -73,3 +76,16 @@ def test_new_planner_plans_only_the_edit(sqlite_deployment, tmp_path, is_damaged
     fresh_id = client.submit_run(edit, options=RunOptions(use_cache=False)).id
     expected = json.loads(client.wait_for_report(fresh_id))
     assert report == expected | {"options": report["options"]}
+
+
+def test_only_the_last_two_snapshots_keep_their_parts():
+    async def write_snapshots():
+        cache, listings = MemoryCache(), []
+        for index in range(4):
+            snapshot = snapshots.Snapshot(b"shared", b"pipeline %d" % index)
+            await snapshots._write_parts(cache, b"key", frozenset(), snapshot)
+            listings.append(await snapshots._read_listing(cache, b"key"))
+        keys = set().union(*(listing.part_keys for listing in listings))
+        return sorted((await snapshots._read_entries(cache, keys)).values())
+
+    assert asyncio.run(write_snapshots()) == [b"pipeline 2", b"pipeline 3", b"shared"]

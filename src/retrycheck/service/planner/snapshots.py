@@ -2,8 +2,9 @@
 
 A snapshot only saves work, so that of any similar model serves. It lies in the result cache, which
 only planners write: no client can supply the bytes that are unpickled here. Its *parts* are keyed
-by their content, and never change. The *listing* of the parts is keyed by the names of the model's
-files, and is replaced once the base differs from it in many services.
+by their content. The *listing* of the parts is keyed by the names of the model's
+files, and is replaced once the base differs from it in many services. The parts of all but the last
+two listings are emptied.
 """
 
 import asyncio
@@ -47,6 +48,10 @@ class _Listing(Value, frozen=True):
     loader_keys: tuple[bytes, ...] = ()
     pipeline_keys: tuple[bytes, ...] = ()
 
+    @property
+    def part_keys(self) -> set[bytes]:
+        return {*self.loader_keys, *self.pipeline_keys}
+
     def is_similar(self, digests: frozenset[bytes]) -> bool:
         return len(digests - self.service_digests) <= _MAX_CHANGED_FRACTION * len(digests)
 
@@ -84,7 +89,7 @@ class SnapshotStore:
             return None
         listing = await _read_listing(cache, _get_listing_key(files, options))
         keys = listing.loader_keys, listing.pipeline_keys
-        parts = await _read_entries(cache, {key for group in keys for key in group})
+        parts = await _read_entries(cache, listing.part_keys)
         if not parts or not all(key in parts for group in keys for key in group):
             return None
         self._listing = listing
@@ -168,7 +173,7 @@ def _get_listing_key(file_names: Collection[str], options: RunOptions) -> bytes:
 async def _claim_listing(cache: ResultCache, key: bytes, digests: frozenset[bytes]) -> bool:
     """Tell whether this planner is the first to replace the listing with one of `digests`."""
     listing = await _read_listing(cache, key)
-    keys = {*listing.loader_keys, *listing.pipeline_keys}
+    keys = listing.part_keys
     if listing.is_similar(digests) and len(await _read_entries(cache, keys)) == len(keys):
         return False
     claim_key = compute_digest((key, digests, time.time() // _CLAIM_SECONDS))
@@ -186,9 +191,18 @@ async def _write_parts(
         # One at a time, so that the results of pull requests do not wait behind them.
         for part_key, part in zip(groups[-1], parts, strict=True):
             await cache.put_entries([create_entry(part_key, part_key, part)], should_replace=True)
-    listing = msgspec.msgpack.encode(_Listing(digests, *groups))
-    await cache.put_entries([create_entry(key, key, listing)], should_replace=True)
+    await _replace_listing(cache, key, _Listing(digests, *groups))
     _LOGGER.info("stored a snapshot of %d bytes", len(snapshot.loader) + len(snapshot.pipeline))
+
+
+async def _replace_listing(cache: ResultCache, key: bytes, listing: _Listing) -> None:
+    """The parts of the replaced listing stay, because a starting planner may be reading them."""
+    previous_key = compute_digest(("previous snapshot", key))
+    replaced, obsolete = [await _read_listing(cache, each) for each in (key, previous_key)]
+    contents = dict.fromkeys(obsolete.part_keys - replaced.part_keys - listing.part_keys, b"")
+    contents[previous_key], contents[key] = map(msgspec.msgpack.encode, (replaced, listing))
+    entries = [create_entry(each, each, content) for each, content in contents.items()]
+    await cache.put_entries(entries, should_replace=True)
 
 
 async def _read_listing(cache: ResultCache, key: bytes) -> _Listing:
