@@ -112,6 +112,11 @@ HARMLESS_EDITS = {
         [CHARGE, build_if(IS_OK, "{let: {go: true}}"), build_if("go == true", SHIP)],
     ),
     "narrower": (SHIP_IF_PAID, [CHARGE, build_if(f"{IS_OK} and input.is_vip", SHIP)]),
+    "swap in a transaction": (
+        [build_transaction(UPDATE, PUBLISH)],
+        [build_transaction(PUBLISH, UPDATE)],
+    ),
+    "later publish": ([PUBLISH, SHIP], [SHIP, PUBLISH]),
     "swap": ([CHARGE, SHIP], [SHIP, CHARGE]),
     "where for if": (
         [READ, build_if("exists(account) and account.status == open", UPDATE)],
@@ -152,6 +157,12 @@ HARMLESS_EDITS = {
     "deleted log": ([LOG, SHIP], [SHIP]),
 }
 WEAKENING_EDITS = {
+    "publish before a call": ([SHIP, PUBLISH], [PUBLISH, SHIP], "now precedes `call: carrier`"),
+    "publish before a write": (
+        [UPDATE, build_transaction(PUBLISH)],
+        [build_transaction(PUBLISH), UPDATE],
+        "now precedes `update: accounts`",
+    ),
     "return in a loop": ([build_loop(SHIP_ITEM)], [build_loop(SHIP_ITEM, STOP)], "new `return`"),
     "return for a skip": (
         [build_loop(build_if("item.is_ok", SHIP_ITEM))],

@@ -9,6 +9,7 @@ from retrycheck.model.declarations import Model, Operation, Service
 from retrycheck.model.expressions import Constant, iter_nodes
 from retrycheck.model.steps import (
     Insert,
+    Publish,
     Read,
     Update,
     Write,
@@ -320,6 +321,28 @@ class _WorkComparer:
             for other in self._list_separated_steps(old, new):
                 text = f"no longer commits together with {_describe_step(other)}"
                 yield create_loss(text, get_step_target(other.step))
+            for other in self._iter_overtaken_work(old, new):
+                text = f"now precedes {_describe_step(other)}, which its subscribers may rely on"
+                yield create_loss(text, get_step_target(other.step))
+
+    def _iter_overtaken_work(self, old: StepProfile, new: StepProfile) -> Iterator[StepProfile]:
+        """Yield the writes and calls that preceded the publish `old`, and follow `new`."""
+        if not (isinstance(new.step, Publish) and old in self._old.work):
+            return
+        for before, after in self._partners.items():
+            if (
+                before.step.index < old.step.index
+                and after.step.index > new.step.index
+                and not isinstance(after.step, Publish)
+                and before in self._old.work
+                and (
+                    new.transaction_index is None
+                    or new.transaction_index != after.transaction_index
+                )
+                and self._diagrams.conjoin(before.condition, old.condition) != NEVER
+                and self._diagrams.conjoin(after.condition, new.condition) != NEVER
+            ):
+                yield after
 
     def _iter_changed_effects(
         self, release: _Release, olds: list[StepProfile], copies: list[StepProfile]
