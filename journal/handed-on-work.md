@@ -36,15 +36,21 @@ A third of the queued faults are found by the serial comparisons of a slice, whi
 ## Wrong guesses
 
 - **A job table was one that others only insert into.** One clean-up request brought 92 of 100 wrong proofs back. Without any condition on other writers, no correct test model lost its proof.
+- **A publish behind a claimed status was a relay too.** In a cycle of such subscribers, the work of the lints then grew 3.8 times for three times the model. That publish reports the change, and is left out.
 - **Each call was moved into a copy.** A `bookkeeping` call of a shared inbox then left its caller, and `remote-mark` lost it. Such calls stay.
 - **Two equal copies of one callee were exempt from `forwarded-sibling`.** That hid the same fault, and was removed.
 - **The cost that had stopped this earlier,** 142 and 183 proofs, was taken for false alarms. Those that I read are the questions that the same steps get in a subscriber, such as two routes that add one amount. The exception was a caller beside its own callee, which is now exempt.
 
 ## Cost
 
-No labelled correct model, and none of 1,013 wholly proven test models, lost a proof. The company with flows lost about 110 of 8,080 proofs, and an independent one about 100 of 6,915.
+No labelled correct model, and none of 1,013 wholly proven test models, lost a proof. This table has all changes of the lints that came with this one, against their parent commit. Each figure is one run without forks, side by side on a loaded machine, with each check answered at once. Times are CPU-seconds.
 
-A serial cold plan of the company with flows took 102 CPU-seconds in place of 78, in single runs on a loaded machine. The forwarded form has 7 of the difference, and the [jobs that meet elsewhere](bug-second-selector-hides-fault.md) 10. Those had 26, until their copies lost the steps that they share. The shared writes were put back after that measurement: without a claim, a copy had a false race.
+| Company | Proofs | Cold plan | Median of ten edits | Slowest edit |
+|---|---|---|---|---|
+| With flows | 8,080 to 7,960 | 94 to 136 | 0.14 to 0.17 | 3.0 to 4.8 |
+| Independent | 6,915 to 6,793 | 98 to 124 | 0.47 to 0.86 | 13.5 to 8.6 |
+
+Other changes of that time are in the second figures too. Midway, a cold plan of the company with flows without its report took 102 CPU-seconds in place of 78, in single runs on a loaded machine. The forwarded form has 7 of the difference, and the [jobs that meet elsewhere](bug-second-selector-hides-fault.md) 10. Those had 26, until their copies lost the steps that they share. The shared writes were put back after that measurement: without a claim, a copy had a false race.
 
 ## Left open
 

@@ -16,6 +16,7 @@ from retrycheck.model.steps import (
     Publish,
     Return,
     Step,
+    Update,
     Write,
     get_step_target,
     iter_steps,
@@ -79,10 +80,15 @@ def list_relay_targets(flow: DataFlow) -> list[str]:
 
 
 def _passes_fields(flow: DataFlow, publish: Publish) -> bool:
-    values = list(map(flow.resolve_binding, publish.values.values()))
-    fields = ["", *flow.collect_fields(values)]
-    return all(isinstance(value, Constant | Fresh | InputField) for value in values) and bool(
-        _list_admitted_fields(flow, _list_guards(flow, publish), fields)
+    """A publish behind an update of a row reports that change, and is another message."""
+    values, guards = (
+        list(map(flow.resolve_binding, publish.values.values())),
+        _list_guards(flow, publish),
+    )
+    return (
+        all(isinstance(value, Constant | Fresh | InputField) for value in values)
+        and not any(isinstance(step, Update) and not step.bookkeeping for step in guards)
+        and bool(_list_admitted_fields(flow, guards, ["", *flow.collect_fields(values)]))
     )
 
 
