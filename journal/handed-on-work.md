@@ -36,7 +36,7 @@ A third of the queued faults are found by the serial comparisons of a slice, whi
 ## Wrong guesses
 
 - **A job table was one that others only insert into.** One clean-up request brought 92 of 100 wrong proofs back. Without any condition on other writers, no correct test model lost its proof.
-- **A publish behind a claimed status was a relay too.** In a cycle of such subscribers, the work of the lints then grew 3.8 times for three times the model. That publish reports the change, and is left out.
+- **A publish behind a claimed status was a relay too.** In a cycle of such subscribers, the work of the lints then grew 3.8 times for three times the model. One behind the outcome of a charge cost a correct billing system a proof. Both report that work, and are left out.
 - **Each call was moved into a copy.** A `bookkeeping` call of a shared inbox then left its caller, and `remote-mark` lost it. Such calls stay.
 - **Two equal copies of one callee were exempt from `forwarded-sibling`.** That hid the same fault, and was removed.
 - **The cost that had stopped this earlier,** 142 and 183 proofs, was taken for false alarms. Those that I read are the questions that the same steps get in a subscriber, such as two routes that add one amount. The exception was a caller beside its own callee, which is now exempt.

@@ -80,14 +80,17 @@ def list_relay_targets(flow: DataFlow) -> list[str]:
 
 
 def _passes_fields(flow: DataFlow, publish: Publish) -> bool:
-    """A publish behind an update of a row reports that change, and is another message."""
+    """A publish that depends on an update or a call reports that work, and is another message."""
     values, guards = (
         list(map(flow.resolve_binding, publish.values.values())),
         _list_guards(flow, publish),
     )
     return (
         all(isinstance(value, Constant | Fresh | InputField) for value in values)
-        and not any(isinstance(step, Update) and not step.bookkeeping for step in guards)
+        and not any(
+            isinstance(step, Update | Call) and not step.bookkeeping
+            for step in flow.list_dependencies(publish)
+        )
         and bool(_list_admitted_fields(flow, guards, ["", *flow.collect_fields(values)]))
     )
 
