@@ -4,5 +4,5 @@
 - **Cause.** A poller whose input came from an initial row was a peer, and a peer's write gave the next poller no input. The row then seemed to stay in that phase for ever.
 - **Fix.** For `invariants`, the write of any poller gives the continuations their inputs, in the interpreter and in the kernel.
 - **Effect.** Of 114 such obligations of random sagas, 10 went from unknown to proven, and the 5 disproven ones stayed. One passed the experiment's budget of 10 s only before, and one only after.
-  A third of the 654 such checks of an independently written company kept their verdicts, in 9.6 CPU-seconds in place of 9.4; 17 of them stay unknown for a cause that was not examined.
+  Of 218 such checks of an independently written company, the 17 unknown ones became proven. All took 9.3 CPU-seconds in place of 9.4, in one run each.
 - **Tests.** `tests/bugs/false_alarms/requeued_saga`, whose labels are model-labelled.

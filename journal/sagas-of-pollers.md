@@ -85,4 +85,4 @@ The aim holds up to five participants.
 
 Beside the cost: the `invariants` of a sweeper that requeues a row are unknown in a correct saga of several phases, as in the previous release. So are those of most pollers
 in the independent insurer, whose timer cancels: 43 checks, which also take up to 7 s for the searches with setup inputs. The likely cause is that a peer moves
-the row on, and the search gives the next poller no input after a peer's write. [That was the cause](bug-poller-as-peer-strands-row.md) for the sweeper.
+the row on, and the search gives the next poller no input after a peer's write. [That was the cause](bug-poller-as-peer-strands-row.md).
