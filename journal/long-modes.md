@@ -206,3 +206,30 @@ No rule was unsound, and no proof was wrong.
 | constructs 41000243; unfiltered 42000124 | A proof of over 20,000 states keeps all its facts, here a `retry_window` whose premise is unknown. Without that fact it is proven | A proof of up to a million states now tries without each window. The second seed is proven by `check`, but still fails under the test's limits, where the solver proves it: a known issue |
 | constructs 41000114 and five more | A proof omitted the facts of the consumer of its dead letters | fixed by 9c6abbf2 |
 | unfiltered 31000141, 41000417; continuing subscriber 31000007, 41000027 | A search reaches a limit even with one input and no retry: 20 million states in the first three. In the first, a subscriber publishes to its own topic. Nothing is compared, and the check gives unknown | still fail |
+
+## After the pooled searches
+
+Three runs had two or three processes on a loaded machine, a timeout of 30 s, and 3.8 process-hours in all. Run 1 was of 2c00f6f3, from seed 71,000,000. Runs 2 and 3, from 72,000,000 and
+73,000,000, followed the [confirmation of all marks](bug-pooled-search-marks-sends.md), and lack the later changes of the skips and of [pollers](bug-poller-as-peer-strands-row.md).
+**No seed failed, but only five modes reached 2,000 seeds.** No timeout was examined.
+
+| Mode | Runs | Seeds | Empty or skipped | Timeouts |
+|---|---|---|---|---|
+| composed: reductions with two faults; late acknowledgers | 2 | 2,000 each | 223; 101 | 0 |
+| composed: mutants of long sagas, with equal marks | 2 | 2,000 | 0 | 0 |
+| composed: findings replay | 2, 3 | 1,316 | 366 | 0 |
+| composed: kernel and interpreter | 2, 3 | 806 | 212 | 0 |
+| composed: absent facts | 2 | 451 | 121 | 0 |
+| composed: reductions and the plain search, with equal marks | 2, 3 | 286 | 36 | 1 |
+| composed: cuts | 1 | 277 | 16 | 1 |
+| the kernel's transitions; partitioned leaves | 1 | 2,000; 755 | 596; 155 | 0; 2 |
+| kernel; solver | 1, 3 | 511; 712 | 3; 0 | 1; 0 |
+| symbolic values | 1 | 526 | 17 | 0 |
+| pools: generated; random handlers | 1, 3 | 1,855; 1,728 | 0 | 3; 0 |
+| atomic starts: optimistic; random handlers | 1 | 1,117; 392 | 0 | 0 |
+| pollers: baseline; findings; each reduction alone | 1; 1, 3; 1 | 2,000; 340; 49 | 0 | 0 |
+| reductions on random models | 1 | 45 | 0 | 1 |
+| constructs: fixpoint; fewer facts; rules | 1, 3; 1; 1 | 560; 317; 270 | 0; 2; 2 | 2; 0; 0 |
+
+After the change of pollers, the `invariants` of 728 random sagas were compared with the plain search, and one scenario of each check with the interpreter. No result differed.
+Five scenarios exceeded the limits of both engines, as they did before it.
