@@ -34,3 +34,9 @@ The variant replaces the narrower one for a member under which the operation ins
 
 Of 192 labelled models that use a member of a result, two proofs needed the declaration, both rightly: a capture keyed by the authorization's `id`, and a plain insert under a payment's `id`.
 The examples need none. A generated company with flows (seed 7, scale 0.12, 1,069 obligations) gets no question. A slice in which no such member identifies anything has no variant.
+
+## Two of three inputs
+
+That limit was a wrong proof. A flow with `inputs: 3` that fails only for three orders of exactly two customers held with three customers and with one. With over two inputs, a further variant
+now gives each applied outcome an alias, and uses the outcome as the member. A repeat keeps it, and two values with the distinct ones cover every partition of three calls. Four calls with
+three values are still not tried. The test is `two_of_three_inputs_bug.yaml`; no correct test model lost its proof.

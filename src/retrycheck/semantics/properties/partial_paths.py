@@ -50,6 +50,8 @@ def substitute_variables(node: Any, values: Valuation) -> Any:
     """Return a copy of `node`, which holds steps or expressions, with `values` substituted."""
     if isinstance(node, BindingMember | Expired | InputField | RowColumn):
         return values.get(node, node)
+    if isinstance(node, Binary) and node in values:
+        return values[node]
     if isinstance(node, Value):
         return replace(node, **substitute_variables(asdict(node), values))
     if isinstance(node, dict):
