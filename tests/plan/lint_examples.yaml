@@ -94,3 +94,4 @@ unraised-version: {model: bugs/races/copies_diverge/writer_does_not_raise_versio
 unrecorded-work: {model: bugs/races/cancel_before_payment_row/payment_row_instead_of_status_bug, obligation: orders.place/race_freedom}
 unwritten-row: {model: bugs/lost_work/event_without_row/publish_before_conflict_bug, obligation: app.signup/recoverability}
 guarded-input: {model: bugs/lost_work/high_water_mark_drops_work/count_of_conversions_bug, obligation: app.h/recoverability}
+workflow-restart: {model: bugs/dependencies/key_or_history_is_not_kept/restarted_workflow_bug, obligation: orders.fulfill/idempotency}

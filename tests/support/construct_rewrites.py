@@ -226,8 +226,10 @@ def add_dead_letters(case):
 
 def make_durable(case):
     """This repairs some faults of retries, but no race."""
-    for operation in case.list_operations():
+    facts = case.document.setdefault("runtime", {}).setdefault("operations", {})
+    for name, operation in case.map_operations().items():
         operation["durable"] = True
+        facts[name] = facts.get(name, {}) | {"restarts": "excluded"}
     return True
 
 

@@ -12,6 +12,7 @@ from retrycheck.lints.chains import Chains
 from retrycheck.lints.compensations import iter_blind_compensations
 from retrycheck.lints.constructs.client_settings import iter_aborted_records, iter_affected_rows
 from retrycheck.lints.constructs.derived_nulls import iter_null_arguments
+from retrycheck.lints.constructs.restarts import iter_workflow_restarts
 from retrycheck.lints.constructs.signals import iter_early_signals, iter_late_signals
 from retrycheck.lints.consumed_values import iter_allocated_numbers, iter_late_resets
 from retrycheck.lints.crossed_copies import iter_crossed_copies
@@ -203,6 +204,7 @@ ANALYSES: tuple[Analysis[Any], ...] = (
         Lint("null-argument", iter_null_arguments),
         Lint("aborted-record", iter_aborted_records),
         Lint("affected-rows", iter_affected_rows),
+        Lint("workflow-restart", iter_workflow_restarts),
         Lint("unwritten-row", iter_unwritten_rows),
         Lint("repeated-transition", iter_repeated_transitions),
         Lint("job-key", iter_job_keys),

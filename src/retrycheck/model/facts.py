@@ -185,6 +185,12 @@ _DEFINITIONS = (
         "Whether a request can be applied after its caller timed out or crashed.",
         (),
     ),
+    _define_possibility(
+        "operations",
+        "restarts",
+        "Whether a repeat of its input can start a closed `durable` workflow again.",
+        (),
+    ),
     FactDefinition(
         "services",
         "affected_rows",

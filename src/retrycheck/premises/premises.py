@@ -104,6 +104,7 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `records_result` | a request | a table, whose repeated write leaves the result as it is |
     | `undoes_own_work` | a caller | a compensating callee, which tests for the forward call |
     | `stops_late_call` | a caller | a target, which applies no call after its compensation |
+    | `keeps_keys` | an operation | a target, whose work stays deduplicated for a late repeat |
     | `keeps_tombstone` | an operation | a table, whose rows outlast the inputs that they stop |
     | `arrives_in_order` | a request, whose callers exclude early inputs | the same |
     | `joins_senders` | an operation with `serialization` | a target, whose senders have its key |
@@ -175,7 +176,7 @@ def create_premise_goal(premise: Premise, operation: Operation) -> Goal | None:
             return None
         case "undoes_own_work" | "keeps_tombstone" | "works_once" | "records_result":
             return None
-        case "stops_late_call":
+        case "stops_late_call" | "keeps_keys":
             return None
         case "keeps_values" | "owns_marks" | "arrives_in_order" | "joins_senders":
             return None
@@ -255,6 +256,8 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
             return f"{names} undoes only a call that was applied"
         case "stops_late_call":
             return f"{names} applies no call after its compensation"
+        case "keeps_keys":
+            return f"a late repeat of its work on {names} is recognized"
         case "keeps_tombstone":
             return f"its row of {names} outlasts each input that it stops"
         case "records_result":

@@ -872,4 +872,14 @@ LINT_TEXTS = {
         "Publish only if the insert succeeded, or publish what a `read` of the row returns. If the "
         "message does not need the row, mark the insert `bookkeeping`.",
     ),
+    "workflow-restart": LintText(
+        ("idempotency",),
+        "The work of a `durable` operation depends on a generated value, a read, a signal, a "
+        "callee or a fault. A second run of the workflow can then do other work.",
+        "A caller repeats its request after the workflow has ended. Temporal starts it again, and "
+        "it charges under a new key.",
+        "Set the reuse policy `REJECT_DUPLICATE`, keep the history while a repeat can arrive, and "
+        "declare `restarts: excluded`.",
+        "All work follows from the input and from the stored results of `by_key` externals.",
+    ),
 }

@@ -36,6 +36,14 @@ def exclude_early_inputs(operation: str, condition: str) -> Edit:
     return Edit(text, ("runtime", "operations", operation, "early_inputs"), "excluded", True)
 
 
+def exclude_restarts(workflow: str) -> Edit:
+    text = (
+        "If the engine refuses that, as under the reuse policy `REJECT_DUPLICATE`, and keeps the "
+        "history while a repeat can arrive, declare `restarts: excluded`."
+    )
+    return Edit(text, ("runtime", "operations", workflow, "restarts"), "excluded", True)
+
+
 def exclude_dependent_answers(external: str) -> Edit:
     text = (
         f"If no work in the model changes what {external} answers to another input, declare "

@@ -16,3 +16,6 @@ services:
           - {insert: loans, key: fresh(), values: {request_id: input.request_id, count: 0}, on_conflict: ignore}
           - {read: loans, index: by_request, key: input.request_id, as: loan}
           - {update: loans, key: loan.loan_id, set: {count: row.count + 1}}
+runtime:
+  operations:
+    library.lend: {restarts: excluded}

@@ -17,3 +17,6 @@ services:
           - {insert: loans, key: fresh(), values: {request_id: input.request_id, status: open}, on_conflict: ignore}
           - {read: loans, index: by_request, key: input.request_id, as: loan}
           - {update: loans, key: loan.loan_id, where: row.status == open, set: {status: issued}}
+runtime:
+  operations:
+    library.lend: {restarts: excluded}

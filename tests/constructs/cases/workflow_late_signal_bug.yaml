@@ -29,4 +29,5 @@ services:
         steps: {signal: hold, name: deposit_paid, key: input.booking_id}
 runtime:
   operations:
+    cabins.hold: {restarts: excluded}
     cabins.confirm: {delivery: at_least_once}

@@ -16,4 +16,4 @@ services:
           - {wait: paid, timeout: 1h, as: ok}
           - {if: ok, then: {call: ship, key: input.id}}
       hook: {subscribe: p, durable: true, steps: [{signal: w, name: paid, key: input.id, as: t}, {if: not t, then: {call: refunds, key: input.id}}]}
-runtime: {operations: {s.hook: {delivery: at_least_once}}}
+runtime: {operations: {s.hook: {delivery: at_least_once, restarts: excluded}, s.w: {restarts: excluded}}}

@@ -37,4 +37,5 @@ services:
           - {if: not is_in_time, then: {call: refunds, key: input.booking_id}}
 runtime:
   operations:
+    cabins.hold: {restarts: excluded}
     cabins.confirm: {delivery: at_least_once}

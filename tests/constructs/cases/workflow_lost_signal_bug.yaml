@@ -22,4 +22,5 @@ services:
           - {if: is_first, then: {signal: fulfill, name: approval, key: input.order_id}}
 runtime:
   operations:
+    orders.fulfill: {restarts: excluded}
     orders.relay: {delivery: at_least_once}

@@ -24,4 +24,5 @@ services:
           - {signal: fulfill, name: approval, key: input.order_id}
 runtime:
   operations:
+    orders.fulfill: {restarts: excluded}
     orders.relay: {delivery: at_least_once}

@@ -13,4 +13,4 @@ services:
           - {update: accounts, key: input.account_id, set: {balance: account.balance + input.amount}}
 runtime:
   operations:
-    wallet.credit: {routing: round_robin}
+    wallet.credit: {routing: round_robin, restarts: excluded}

@@ -25,4 +25,4 @@ services:
 runtime:
   operations:
     lab.receive: {delivery: at_least_once, routing: round_robin}
-    lab.report: {routing: round_robin}
+    lab.report: {routing: round_robin, restarts: excluded}

@@ -24,5 +24,5 @@ services:
           - {signal: handle, name: approved, key: input.claim_id}
 runtime:
   operations:
-    claims.handle: {routing: round_robin}
+    claims.handle: {routing: round_robin, restarts: excluded}
     claims.forward: {delivery: at_least_once, routing: round_robin, early_inputs: possible}

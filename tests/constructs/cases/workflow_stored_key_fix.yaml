@@ -14,3 +14,6 @@ services:
           - {insert: intents, key: input.request_id, values: {payment_key: fresh()}, on_conflict: ignore}
           - {read: intents, key: input.request_id, as: intent}
           - {call: psp, key: intent.payment_key, values: {amount: input.amount}}
+runtime:
+  operations:
+    billing.charge: {restarts: excluded}

@@ -15,4 +15,4 @@ services:
       confirm:
         request: {fields: {order_id: string}, identity: order_id}
         steps: {signal: charge, name: confirmed, key: input.order_id}
-runtime: {operations: {billing.charge: {retry_window: 1h}}}
+runtime: {operations: {billing.charge: {retry_window: 1h, restarts: excluded}}}

@@ -89,7 +89,7 @@ def add_model_premises(view: RunView, verdict: IntentVerdict) -> IntentVerdict:
 
 def _escapes_search(view: RunView, verdict: IntentVerdict, hazard: Hazard) -> bool:
     """Only a final state notices a call that fails for good. The cut keeps all counted keys."""
-    if hazard.kind == "runs_as_modelled":
+    if hazard.kind in ("runs_as_modelled", "keeps_keys"):
         return hazard.operation in verdict.scope.operations
     flow = verdict.goal.flow
     if hazard.kind != "separates_keys" or flow is None or not flow.final_state:

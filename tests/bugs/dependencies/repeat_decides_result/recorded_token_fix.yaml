@@ -55,5 +55,5 @@ services:
           then: {call: carrier, key: input.order_id}
 runtime:
   operations:
-    stock.hold: {routing: round_robin}
+    stock.hold: {routing: round_robin, restarts: excluded}
     orders.place: {routing: round_robin}

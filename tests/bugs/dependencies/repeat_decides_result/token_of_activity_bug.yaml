@@ -39,5 +39,5 @@ services:
           then: {call: carrier, key: input.o}
 runtime:
   operations:
-    i.hold: {routing: round_robin}
+    i.hold: {routing: round_robin, restarts: excluded}
     w.run: {routing: round_robin}

@@ -27,5 +27,5 @@ services:
           - {signal: handle, name: approved, key: input.claim_id}
 runtime:
   operations:
-    claims.handle: {routing: round_robin}
+    claims.handle: {routing: round_robin, restarts: excluded}
     claims.approve: {routing: round_robin}

@@ -20,4 +20,4 @@ services:
           - {call: psp, key: input.id}
 runtime:
   operations:
-    s.fulfill: {delivery: at_least_once, routing: round_robin, early_inputs: excluded}
+    s.fulfill: {delivery: at_least_once, routing: round_robin, early_inputs: excluded, restarts: excluded}

@@ -25,4 +25,4 @@ services:
           - {update: orders, key: input.order_id, set: {status: completed}}
 runtime:
   operations:
-    orders.run: {routing: round_robin}
+    orders.run: {routing: round_robin, restarts: excluded}

@@ -27,5 +27,5 @@ services:
           - {if: not is_new, then: {return: taken}}
 runtime:
   operations:
-    trips.run: {routing: round_robin}
+    trips.run: {routing: round_robin, restarts: excluded}
     rooms.hold: {routing: round_robin}

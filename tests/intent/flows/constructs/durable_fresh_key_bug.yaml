@@ -13,4 +13,4 @@ services:
           - {call: psp, key: fresh()}
 runtime:
   operations:
-    trips.run: {routing: round_robin}
+    trips.run: {routing: round_robin, restarts: excluded}

@@ -18,4 +18,4 @@ services:
             then: {call: psp, key: [charge, input.id], counts: {trip.refunded: input.id}}
 runtime:
   operations:
-    trips.run: {routing: round_robin}
+    trips.run: {routing: round_robin, restarts: excluded}

@@ -22,5 +22,5 @@ services:
         steps: {signal: run, name: cancel, key: input.id}
 runtime:
   operations:
-    trips.run: {routing: round_robin}
+    trips.run: {routing: round_robin, restarts: excluded}
     trips.cancel: {routing: round_robin}

@@ -35,6 +35,7 @@ services:
         steps: {if: input.order_id != "express", then: {signal: run, name: labelled, key: input.order_id}}
 runtime:
   operations:
+    fulfilment.run: {restarts: excluded}
     shop.place: {delivery: at_least_once}
     fulfilment.pack: {delivery: at_least_once}
     fulfilment.label: {delivery: at_least_once}

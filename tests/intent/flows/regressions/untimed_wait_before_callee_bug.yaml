@@ -22,5 +22,5 @@ services:
         steps: {call: psp, key: [charge, input.order_id], values: {action: charge}}
 runtime:
   operations:
-    orders.run: {retry_window: 1h, delivery: at_least_once}
+    orders.run: {retry_window: 1h, delivery: at_least_once, restarts: excluded}
     billing.charge: {retry_window: 1h}

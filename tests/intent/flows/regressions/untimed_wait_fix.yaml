@@ -18,4 +18,4 @@ services:
         steps: {signal: run, name: approved, key: input.order_id}
 runtime:
   operations:
-    orders.run: {retry_window: 1h, delivery: at_least_once}
+    orders.run: {retry_window: 1h, delivery: at_least_once, restarts: excluded}

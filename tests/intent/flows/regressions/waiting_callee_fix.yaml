@@ -27,4 +27,5 @@ services:
         steps: {signal: run, name: packed, key: input.order_id}
 runtime:
   operations:
+    fulfilment.run: {restarts: excluded}
     shop.place: {delivery: at_least_once}
