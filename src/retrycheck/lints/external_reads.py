@@ -4,19 +4,32 @@ import itertools
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
-from retrycheck.analysis.cell_accesses import AccessAnalysis, collect_sources, locate_lock
+from retrycheck.analysis.cell_accesses import AccessAnalysis, HeldLock, collect_sources, locate_lock
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import is_send
 from retrycheck.lints.attempts import Attempt, StepInstance, iter_reached_sites, iter_traced_fields
+from retrycheck.lints.call_cycles import list_transitive_callees
+from retrycheck.lints.fan_out import WORK_LEVEL
 from retrycheck.lints.relays import get_outcomes
 from retrycheck.lints.required_facts import require_facts
 from retrycheck.lints.work_targets import collect_targets
+from retrycheck.model.declarations import Message
 from retrycheck.model.expressions import Constant, InputField
-from retrycheck.model.steps import Call, Lookup, Publish, Return, get_expressions, get_step_target
+from retrycheck.model.steps import (
+    Call,
+    Lookup,
+    Publish,
+    Return,
+    Step,
+    get_expressions,
+    get_step_target,
+)
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.skipped_work import can_do_work
 from retrycheck.relations.views import derive_relation
+from retrycheck.schema.facts import FactPath, FactValue
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.edits import exclude_dependent_answers
 from retrycheck.slices.values import Hazard
 
@@ -36,14 +49,7 @@ def iter_external_reads(
 
     The model does not say whether that work changes the answer, unless it has `dependent_answers`.
     """
-    identity = profile.service.operations[name].input.identity
-    queries = [q for q in _iter_queries(relations, profile, name) if not q.fields >= {*identity}]
-    flow = profile.get_data_flow(name)
-    for query, work in itertools.product(queries, flow.steps):
-        if not (isinstance(work, Call | Publish) and can_do_work(work, relations.externals)):
-            continue
-        if not _uses_answer(relations, flow, query, work) or _is_safe(relations, name, query, work):
-            continue
+    for query, work in _iter_exposed_work(relations, profile, name):
         target = get_step_target(work)
         remedy = f"Hold a `session` lock from the query to that step, or let {target} refuse it."
         if isinstance(work, Call) and _can_refuse(relations, work):
@@ -59,7 +65,92 @@ def iter_external_reads(
         path = ("externals", query.external, "dependent_answers")
         hazard = Hazard(name, "repeats_test", target, reason)
         edit = exclude_dependent_answers(query.external)
-        yield require_facts(relations, hazard, {path: "excluded"}).advise_edit(edit)
+        independent = require_facts(relations, hazard, {path: "excluded"})
+        locked = (
+            require_facts(relations, hazard, _list_lock_facts(relations, lock, work))
+            for lock in sorted(_collect_locks(relations, name, query, work), key=repr)
+            if lock[:2] in _intersect_locks(relations, query.external, profile.service.name)[None]
+        )
+        options = [*locked, independent]
+        holding = (each for each in options if not each.reason)
+        result = next(itertools.chain(holding, (o for o in options if o.missing_facts)), hazard)
+        yield result.advise_edit(edit)
+
+
+def _iter_exposed_work(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[tuple[_Query, Call | Publish]]:
+    """A query with the identity is shared too, if the work names another identifier that it has."""
+    message = profile.service.operations[name].input
+    for query in _iter_queries(relations, profile, name):
+        flow, is_own = profile.get_data_flow(name), query.fields >= {*message.identity}
+        if is_own:
+            fields = (f for f in query.fields - {*message.identity} if _can_be_shared(message, f))
+            query = query._replace(fields=frozenset(fields))
+        for work in flow.steps:
+            if not (isinstance(work, Call | Publish) and can_do_work(work, relations.externals)):
+                continue
+            if is_own and query.fields.isdisjoint(flow.collect_fields(get_expressions(work))):
+                continue
+            if _uses_answer(relations, flow, query, work) and not _is_safe(
+                relations, name, query, work
+            ):
+                yield query, work
+
+
+def _can_be_shared(message: Message, field: str) -> bool:
+    type_ = message.fields[field]
+    is_identifier = type_.kind == "string" or bool(type_.namespace)
+    return is_identifier and type_.kind != "unique" and not type_.is_message_identifier
+
+
+def _is_amount(message: Message, field: str) -> bool:
+    type_ = message.fields[field]
+    return type_.kind == "int" and not type_.namespace and field not in message.identity
+
+
+def _collect_locks(relations: Relations, name: str, query: _Query, work: Step) -> set[HeldLock]:
+    """Return those from `query` to `work` that two inputs with one subject share."""
+    attempt = Attempt(relations, name)
+    analysis = AccessAnalysis(attempt.operation, attempt.flow, attempt.profile.service.tables, {})
+    subject = [field for field in query.fields if not _is_amount(attempt.operation.input, field)]
+    key = tuple(map(InputField, subject or query.fields))
+    locks = analysis.collect_locks(query.entry, work) if isinstance(work, Call) else ()
+    return {lock for lock in locks if locate_lock(lock, key)}
+
+
+@derive_relation(level=WORK_LEVEL + 1)
+def _intersect_locks(
+    relations: Relations, external: str, service: str
+) -> Mapping[None, set[tuple[str, str]]]:
+    """Return the locks that each operation holds while it acts on an answer of `external`."""
+    held = []
+    for each in sorted({service, *relations.calling_services.get(external, ())}):
+        profile = relations.profiles[each]
+        for name, footprint in profile.footprints.items():
+            if external in footprint.externals or footprint.callees:
+                held += [
+                    {lock[:2] for lock in _collect_locks(relations, name, query, work)}
+                    for query, work in _iter_exposed_work(relations, profile, name)
+                    if query.external == external
+                ]
+    return {None: set.intersection(*held) if held else set()}
+
+
+def _list_lock_facts(
+    relations: Relations, lock: HeldLock, work: Call | Publish
+) -> dict[FactPath, FactValue]:
+    """A lock stops no call that is applied after its holder has given up, or has lost it."""
+    paths: list[FactPath] = [("services", lock.service, "connection_loss")] * lock.needs_connection
+    externals = [target := get_step_target(work)]
+    if is_send(work):
+        names = list_transitive_callees(relations, target)
+        paths += (("operations", name, "late_calls") for name in names)
+        footprints = (relations.profiles[get_service_name(n)].footprints[n] for n in names)
+        externals = [external for footprint in footprints for external in footprint.externals]
+    applied = (name for name in externals if relations.externals[name].idempotency != "read_only")
+    paths += (("externals", name, "late_calls") for name in applied)
+    return dict.fromkeys(sorted(paths), "excluded")
 
 
 def _iter_queries(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[_Query]:
@@ -117,7 +208,7 @@ def _can_refuse(relations: Relations, call: Call) -> bool:
 
 
 def _is_safe(relations: Relations, name: str, query: _Query, work: Call | Publish) -> bool:
-    """Tell whether `work` reaches no external, holds a lock, or can be refused."""
+    """Tell whether `work` reaches no external, or can be refused."""
     attempt = Attempt(relations, name)
     flow, profile = attempt.flow, attempt.profile
     if is_send(work):
@@ -126,10 +217,6 @@ def _is_safe(relations: Relations, name: str, query: _Query, work: Call | Publis
             return True
     if isinstance(work, Publish):
         return False
-    analysis = AccessAnalysis(attempt.operation, flow, profile.service.tables, {})
-    key = tuple(map(InputField, query.fields))
-    if any(locate_lock(lock, key) for lock in analysis.collect_locks(query.entry, work)):
-        return True
     if not _can_refuse(relations, work):
         return False
     idempotency = relations.externals[work.target].idempotency
@@ -139,7 +226,7 @@ def _is_safe(relations: Relations, name: str, query: _Query, work: Call | Publis
         and flow.collect_fields(work.key) <= query.fields
         and len(_collect_first_calls(relations, profile, query.entry.target)) == 1
     )
-    return idempotency == "overwrite" or is_keyed or _has_amount(analysis, work)
+    return idempotency == "overwrite" or is_keyed or _has_amount(attempt, work)
 
 
 def _collect_first_calls(
@@ -168,11 +255,10 @@ def _has_input_key(flow: DataFlow, call: Call) -> bool:
     return bool(call.key) and all(map(flow.resolve_value, call.key))
 
 
-def _has_amount(analysis: AccessAnalysis, call: Call) -> bool:
-    """Tell whether `call` sends an `int` field, which its refusal is taken to test."""
-    types = analysis.operation.input.fields
-    fields = analysis.flow.collect_fields(call.values.values())
-    return any(types[name].kind == "int" for name in fields)
+def _has_amount(attempt: Attempt, call: Call) -> bool:
+    """Tell whether `call` sends an amount, which its refusal is taken to test."""
+    fields = attempt.flow.collect_fields(call.values.values())
+    return any(_is_amount(attempt.operation.input, name) for name in fields)
 
 
 def iter_shared_lookups(

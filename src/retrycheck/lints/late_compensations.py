@@ -3,27 +3,31 @@
 A search of one service takes a late call for undone, and applies no request of a callee late.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 from retrycheck.analysis.data_flows import DataFlow
-from retrycheck.analysis.reachability import collect_reached_steps
+from retrycheck.analysis.reachability import KnownValues, collect_reached_steps, decide_condition
 from retrycheck.lints.attempts import (
     Attempt,
     StepInstance,
     iter_called_sites,
     iter_reached_sites,
+    map_literals,
 )
 from retrycheck.lints.compensations import can_follow_timeout
 from retrycheck.lints.fan_out import guard_fan_out, iter_all_sites
 from retrycheck.lints.required_facts import require_facts
-from retrycheck.model.expressions import Binding, BindingMember, Exists, Expression
+from retrycheck.model.expressions import Binding, BindingMember, Exists, InputField
 from retrycheck.model.steps import (
     Call,
     Fail,
+    If,
     Insert,
+    Lock,
     Read,
     Return,
     Step,
+    Transaction,
     Update,
     Write,
     get_step_target,
@@ -32,8 +36,9 @@ from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.skipped_work import can_do_work
 from retrycheck.schema.facts import FactPath
-from retrycheck.schema.values import Scalar
 from retrycheck.slices.values import Hazard
+
+_HANDLER_NAMES = ("on_error", "on_timeout", "on_busy")
 
 
 def iter_late_compensations(
@@ -68,13 +73,20 @@ def _check_compensation(attempt: Attempt, call: Call, compensation: Step) -> Ite
         works = _list_work(iter_reached_sites([site], lambda each: isinstance(each.step, Call)))
         if not works or any(
             _awaits_request(each, works)
-            or (_can_leave_tombstone(each) and _stops_request(site, each))
+            or (
+                _leaves_tombstone(each)
+                and all(_commits_with_test(work, each) for work in works)
+                and _stops_request(site, each)
+            )
             for each in undoing
         ):
             return
         names = sorted({e.attempt.name for work in works for e in work.list_path()[1:]})
         paths = [("operations", each, "late_calls") for each in names]
-        remedy = f"Let the compensation insert a row that stops {call.target}. {remedy}"
+        remedy = (
+            f"Let the compensation first insert a row, on every path, that {call.target} tests in "
+            f"the transaction of its work. {remedy}"
+        )
     reason = (
         f"Its call of {call.target} can be applied after the step on "
         f"{get_step_target(compensation)} that compensates it, and then stays. {remedy}"
@@ -111,23 +123,97 @@ def _awaits_request(site: StepInstance, works: list[StepInstance]) -> bool:
     return is_inserted and is_failing
 
 
-def _can_leave_tombstone(site: StepInstance) -> bool:
-    """Tell whether `site` writes its row although no other input has written that."""
+def _leaves_tombstone(site: StepInstance) -> bool:
+    """Tell whether a compensation that finishes has committed `site`, if its row was absent."""
     attempt, write = site
     if not isinstance(write, Insert | Update):
         return False
     flow = attempt.flow
+    earlier = [
+        step
+        for step in flow.steps[: write.index]
+        if isinstance(step, Read | Write) and step.table == write.table
+    ]
     if isinstance(write, Update):
         is_present = attempt.profile.service.tables[write.table].initial == "present"
-        tables = map(get_step_target, flow.list_dependencies(write))
-        return is_present and write.where is None and write.table not in tables
-    absent: dict[Expression, Scalar] = {
-        (Exists if isinstance(step, Read) else Binding)(step.binding): False
-        for step in flow.steps[: write.index]
-        if isinstance(step, Read | Write) and not isinstance(step, Insert)
-        if step.binding and step.table == write.table
+        sources = map(get_step_target, flow.list_dependencies(write))
+        if not is_present or write.where is not None or write.table in sources:
+            return False
+    elif earlier and not _notices_conflict(flow, write):
+        return False
+    # An inbox row that commits with the tombstone skips only the repeats.
+    inboxes = [s for s in flow.steps if isinstance(s, Insert) and flow.share_transaction(s, write)]
+    tables = (s.table for s in inboxes if s.table != write.table)
+    known = _bind_absent_rows(flow.steps[: write.index], {write.table, *tables})
+    relays = site.list_path()[1:-1]
+    return _is_unavoidable(site, known) and all(_is_unavoidable(relay, {}) for relay in relays)
+
+
+def _bind_absent_rows(steps: Iterable[Step], tables: set[str]) -> KnownValues:
+    return {
+        (Exists if isinstance(step, Read) else Binding)(step.binding): isinstance(step, Insert)
+        for step in steps
+        if isinstance(step, Read | Write) and step.binding and step.table in tables
     }
-    return write.index in collect_reached_steps(flow, absent)
+
+
+def _notices_conflict(flow: DataFlow, insert: Insert) -> bool:
+    """The late request can commit after an earlier statement has found no row."""
+    if insert.on_conflict != "ignore":
+        return insert.on_conflict == "fail"
+    later = collect_reached_steps(flow, {Binding(insert.binding or ""): False}, insert)
+    return any(
+        (isinstance(step, Fail) and flow.depends_on(step, insert))
+        or (isinstance(step, Read | Update) and step.table == insert.table)
+        for step in (flow.steps[index] for index in later - {insert.index})
+    )
+
+
+def _is_unavoidable(site: StepInstance, known: KnownValues) -> bool:
+    """Tell whether each attempt with the values `known` commits the step of `site`, or fails."""
+    (attempt, target), flow = site, site.attempt.flow
+    fields = {name: attempt.get_field(name) for name in attempt.operation.input.fields}
+    known = {**known, **{InputField(n): value for n, value in map_literals(fields).items()}}
+
+    def list_endings(steps: Sequence[Step]) -> set[str]:
+        """Return how a path without `target` can leave `steps`: `return` or `end`."""
+        endings = set[str]()
+        for step in steps:
+            if isinstance(step, If):
+                value = decide_condition(flow, step.condition, known)
+                branches = {True: step.then_steps, False: step.else_steps}
+                blocks = list(branches.values()) if value is None else [branches[value]]
+            else:
+                handlers = (getattr(step, name, None) for name in _HANDLER_NAMES)
+                blocks = [handler for handler in handlers if handler is not None]
+                blocks += [step.steps] if isinstance(step, Transaction | Lock) else []
+            found = set[str]().union(*map(list_endings, blocks))
+            if isinstance(step, Return):
+                found = {"return"}
+            elif step is not target and not isinstance(step, If | Transaction | Lock | Fail):
+                found.add("end")
+            endings |= found - {"end"}
+            if "end" not in found:
+                return endings
+        return endings | {"end"}
+
+    can_roll_back = any(
+        isinstance(step, Return) and step.rollback and flow.share_transaction(target, step)
+        for step in flow.steps[target.index :]
+    )
+    return not can_roll_back and not list_endings(attempt.operation.steps)
+
+
+def _commits_with_test(work: StepInstance, mark: StepInstance) -> bool:
+    """Other work can follow the compensation, although the test of the row has preceded that."""
+    (attempt, step), flow = work, work.attempt.flow
+    is_stored = isinstance(step, Write) or bool(getattr(step, "outbox", None))
+    return is_stored and any(
+        isinstance(test, Read | Write)
+        and (attempt.profile.service.name, test.table) == mark.get_row()[:2]
+        and (test is step or flow.share_transaction(test, step))
+        for test in flow.steps
+    )
 
 
 def _stops_request(call: StepInstance, mark: StepInstance) -> bool:

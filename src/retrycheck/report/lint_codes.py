@@ -254,11 +254,13 @@ LINT_TEXTS = {
         "on one answer. The query and the work can each be in another operation.",
         "Two requests both hear that an invoice is unpaid. One pays it by card, and the other by "
         "bank. Or both book the slot that was reported as free.",
-        "Hold a `session` lock from the query to the call, or declare the outcome with which the "
+        "Let each such operation hold one `session` lock from the query to the call, which needs "
+        "`late_calls` and `connection_loss` excluded. Or declare the outcome with which the "
         "provider refuses it. If no work changes the answer, as for a rate or a fraud check, "
         "declare `dependent_answers: excluded` for the queried external.",
-        "The query has the whole identity, or is `bookkeeping`. Or the call has several outcomes, "
-        "and only sends the answer, overwrites, sends an `int` field, or is the only call on that "
+        "The query is `bookkeeping`, or has the whole identity and no other identifier of the "
+        "work. Or the call has several outcomes, "
+        "and only sends the answer, overwrites, sends an amount, or is the only call on that "
         "answer and `by_key` under the queried fields.",
     ),
     "fallback": LintText(
@@ -389,10 +391,10 @@ LINT_TEXTS = {
         "That call can then be applied later, and stays.",
         "A charge times out, and its void finds nothing. The charge then arrives, although the "
         "order was rejected.",
-        "Let the compensation insert a row that stops the request. If the external or callee "
+        "Let the compensation first insert a row that stops the request. If the external or callee "
         "applies no call after its timeout, declare `late_calls: excluded` for it.",
-        "The compensation leads to a row, under which the callee does no work. Or it "
-        "fails until the callee has inserted a row.",
+        "Each path of the compensation commits a row, which the callee tests in the transaction of "
+        "all its work. Or the compensation fails until the callee has inserted a row.",
     ),
     "late-copy": LintText(
         ("idempotency",),

@@ -34,4 +34,5 @@ services:
           - {if: entry.is_tried, then: {call: provider, key: [release, input.order], values: {action: release}}}
 runtime:
   operations:
+    stock.hold: {late_calls: excluded}
     stock.release: {early_inputs: possible}
