@@ -45,6 +45,8 @@ beside an entry holds its experiment or its losing design.
 - [The cost of resuming a check](cost-of-resumptions.md)
 - [Where the time goes in independently written companies](independent-companies.md)
 - [Edits that change nothing](edits-that-change-nothing.md)
+- [Work that is handed on is linted as its subscriber's](handed-on-work.md)
+- [When may a proof assume that keys, rows and histories are kept?](kept-keys-and-histories.md)
 
 ## The language
 
@@ -140,6 +142,8 @@ beside an entry holds its experiment or its losing design.
 - [An unfinished base](unfinished-base.md)
 - [The cost of the rollout check and of the gate](cost-of-the-gate.md)
 - [Planners follow merges](planners-follow-merges.md)
+- [The cost of the rollout's rules](cost-of-the-rollout-rules.md)
+- [Does an advised mark prove a faulty design unseen?](trusted-marks-are-gated.md)
 
 ## Servers and scheduling
 
@@ -161,6 +165,8 @@ beside an entry holds its experiment or its losing design.
 - [Outdated results and releases](outdated-results-and-releases.md)
 - [Deadlines and memory are enforced from outside](enforced-deadlines.md)
 - [One fault at peak load, and a soak](faults-at-peak-load.md)
+- [Why a server's main process grows](growth-of-a-server.md)
+- [Three loosened checks of the fault campaigns](stricter-fault-campaigns.md)
 
 ## The partitioned search
 
@@ -274,6 +280,7 @@ beside an entry holds its experiment or its losing design.
 
 - [Baseline hides surplus](bug-baseline-hides-surplus.md)
 - [Callee repeat does work](bug-callee-repeat-does-work.md)
+- [Bug: a derived key of a table hid a shared provider key](bug-derived-key-hides-shared-key.md)
 - [Double route variants](bug-double-route-variants.md)
 - [`uuid4` in a key is a constant](bug-generated-word-in-key.md)
 - [A reset by a computed status](bug-guard-reset-by-computed-status.md)
@@ -303,21 +310,26 @@ beside an entry holds its experiment or its losing design.
 - [Retry sends other values](bug-retry-sends-other-values.md)
 - [A capture and a refund with one ledger key](bug-shared-ledger-key.md)
 - [One input reaches the same work on two routes](bug-two-routes-repeat-work.md)
+- [The parts of a widened field could equal nothing else](bug-widened-field-was-no-field.md)
 
 ## Bugs: races and stale values
 
+- [The edits that two lints advised also proved faulty designs](bug-advised-edit-proves-late-call.md)
+- [An amount or an identifier hid a setting that arrives in either order](bug-amount-hides-sent-setting.md)
 - [A check in the `where` of a write was no read](bug-check-by-conditional-write.md)
 - [Copies that diverge from their source](bug-copies-diverge.md)
 - [A write passed for a claim, and an email for a refund](bug-deferred-write-false-claim.md)
 - [A deferred write was not compared with its test](bug-deferred-write-missed.md)
 - [Two operations passed one test](bug-deferred-write-two-entry-points.md)
 - [Protections that only looked like ones](bug-deferred-write-weak-retest.md)
+- [Two bookings of one reported slot were proven](bug-dependent-answers-were-assumed.md)
 - [Erased value variants](bug-erased-value-variants.md)
 - [An exit, a second send or a mark hid a race](bug-exit-or-mark-hides-race.md)
 - [A cache that is cleared before the write](bug-invalidation-before-write.md)
 - [Two transactions each missed the other's row](bug-join-by-missed-updates.md)
 - [A correct join of three messages is unknown](bug-join-of-three.md)
 - [Join ships twice](bug-join-ships-twice.md)
+- [Two assumptions excluded late calls that the model's own timeouts cause](bug-late-calls-were-assumed.md)
 - [Late claim on two targets](bug-late-claim-on-two-targets.md)
 - [A call before the change of its status](bug-late-transition.md)
 - [A lock that is released between the charge and its record gave a proof](bug-lock-retaken-for-write.md)
@@ -337,6 +349,7 @@ beside an entry holds its experiment or its losing design.
 - [Reordered copy variants](bug-reordered-copy-variants.md)
 - [A reply for an outdated value](bug-reply-for-outdated-value.md)
 - [Two reads of one cell gave one input two values](bug-second-read-of-value.md)
+- [An unrelated subscriber took the only selector of a topic](bug-second-selector-hides-fault.md)
 - [A balance that is sent, and debited later](bug-sent-balance-debited-later.md)
 - [Serializable append](bug-serializable-append.md)
 - [An operation that reaches a provider through a callee drops out of `serialization`](bug-serialization-through-adapter.md)
@@ -361,6 +374,7 @@ beside an entry holds its experiment or its losing design.
 - [Abandoned fail leaves callee](bug-abandoned-fail-leaves-callee.md)
 - [Abandoned input hides others](bug-abandoned-input-hides-others.md)
 - [Atomic callee loses work](bug-atomic-callee-loses-work.md)
+- [A cancellation overtook a booking that had no key](bug-booking-without-key.md)
 - [Callee awaits its caller's row](bug-callee-awaits-callers-row.md)
 - [Callee needs its caller's lease](bug-callee-needs-callers-lease.md)
 - [A pass-through caller hid an early query](bug-caller-hides-early-query.md)
@@ -385,10 +399,12 @@ beside an entry holds its experiment or its losing design.
 - [Expiry sweeper hides loss](bug-expiry-sweeper-hides-loss.md)
 - [Two inputs that did the same work were disproven](bug-false-alarm-shared-work.md)
 - [Final state and a job through the outbox](bug-final-state-outbox-job.md)
+- [A flow settled a hazard that it could never see](bug-flow-settles-without-a-row.md)
 - [A free choice, an open value or a limit excused a loss](bug-free-choice-excuses-loss.md)
 - [A stored or sent decline counted as tested](bug-ignored-decline-behind-other-work.md)
 - [Ignored miss variants](bug-ignored-miss-variants.md)
 - [Job before commit behind a callee, a forwarder or its own handler](bug-job-before-commit-behind-routes.md)
+- [Two pollers sent one provider key for different work](bug-jobs-share-provider-key.md)
 - [A pickup that arrived after its delivery lost its fee](bug-later-stage-skips-work.md)
 - [A lock that ends before the mark turned a double refund into a proof](bug-lock-ends-before-mark.md)
 - [A lookup found no call from elsewhere](bug-lookup-finds-nothing.md)
@@ -397,6 +413,7 @@ beside an entry holds its experiment or its losing design.
 - [A write after a miss on the same table lost an update](bug-miss-decides-same-table.md)
 - [Proofs listed assumptions that the model's own steps break](bug-model-breaks-assumption.md)
 - [The name of a field let a loss be proven](bug-names-decide-losses.md)
+- [The senders in the model stood for all senders of an open topic](bug-open-topic-hides-early-query.md)
 - [Query answers no after fault](bug-query-answers-no-after-fault.md)
 - [Rejected input is shipped](bug-rejected-input-is-shipped.md)
 - [A retry that a read by prefix rejects was proven](bug-rejection-by-prefix-read.md)
@@ -405,6 +422,7 @@ beside an entry holds its experiment or its losing design.
 - [Under `atomic`, one loss hid another](bug-second-loss-under-atomic.md)
 - [Shared inbox variants](bug-shared-inbox-variants.md)
 - [Shared inbox](bug-shared-inbox.md)
+- [A stored value, or a forwarded one, was assumed to differ from every other key](bug-stored-value-as-key.md)
 - [Stuck on null column](bug-stuck-on-null-column.md)
 - [Subscriber rejects](bug-subscriber-rejects.md)
 - [Sweeper behind a callee](bug-sweeper-behind-callee.md)
@@ -423,13 +441,16 @@ beside an entry holds its experiment or its losing design.
 - [An accepted finding skipped every later check](bug-accept-skips-later-checks.md)
 - [Callee never late](bug-callee-never-late.md)
 - [A caller waited for its own serial member](bug-callee-on-callers-member.md)
+- [A durable callee was resumed only once](bug-callee-resumed-once.md)
 - [Direction of a callee's version guard](bug-callee-version-direction.md)
 - [The search of several services lacked executions that the semantics has](bug-composed-search-lacked-executions.md)
 - [A conditional insert of literals was taken for a default](bug-conditional-insert-in-transaction.md)
 - [Message types, indexes and dead letters hid faults](bug-constructs-hide-faults.md)
 - [The interpreter measured progress against expired rows](bug-counter-rows-after-expiry.md)
 - [A counter with another addend than one literal was refuted](bug-counter-with-other-addends.md)
+- [A flow was proven although another service takes a provider key](bug-cut-omits-colliding-provider-key.md)
 - [A cycle of messages behind a second path was missed](bug-cycle-behind-second-path.md)
+- [A count on each side of a distant threshold was proven](bug-distant-thresholds.md)
 - [An unconfirmed finding did not replay](bug-doubted-trace-does-not-replay.md)
 - [An entity that is named like a request](bug-entity-named-like-request.md)
 - [Deleting a fact disproved a proof](bug-fact-removal-disproves.md)
@@ -437,23 +458,34 @@ beside an entry holds its experiment or its losing design.
 - [False alarms across operations](bug-false-alarms-across-operations.md)
 - [A first plan searched one cycle again for each field](bug-first-plan-searches-one-cycle-for-each-field.md)
 - [A full-width or invisible character turns a reference into a literal](bug-full-width-word-is-literal.md)
+- [The searches of further roots had no fault, and ended silently](bug-further-roots-end-silently.md)
+- [A workflow that updates a row which it read by an index was unknown](bug-indexed-row-in-workflow.md)
+- [Counterexamples with an input that no sender produces, or with a harmless refresh](bug-input-that-no-sender-produces.md)
 - [Insert conflicts with own insert](bug-insert-conflicts-with-own-insert.md)
 - [A result never equalled a number](bug-int-result-never-equal.md)
 - [`bounds: {items: 3}` on a subscriber crashed the run](bug-items-of-one-operation.md)
 - [The combinations of guard resets were built before their length was tested](bug-joint-resets-cubic.md)
 - [Five faults between operations had no lint](bug-lints-miss-direct-forms.md)
+- [The check of a long `match` grew with the fourth power of its cases](bug-long-match-costs-fourth-power.md)
 - [A rule proves a faulty design at `bounds: {inputs: 1}`](bug-low-bounds-weaken-a-rule.md)
 - [Lowerings disproved correct designs](bug-lowerings-disprove-correct-designs.md)
+- [`publish_order: preserved` was trusted across the outboxes of two services](bug-outboxes-of-two-services.md)
+- [An outcome in both `outcomes` and `transient_outcomes` disproved a correct retry](bug-outcome-is-also-transient.md)
+- [A send that does not disable another was not compared with it](bug-override-beside-reply.md)
 - [Own conflicts, rejected jobs, lookups and null rows](bug-own-conflicts-and-null-rows.md)
 - [After an edit of a topic, runs undid each other](bug-parent-after-a-topic-edit.md)
 - [Peer field types](bug-peer-field-types.md)
+- [A permanent inbox hid a resend whose key had expired](bug-permanent-inbox-hides-resend.md)
+- [The `invariants` of a sweeper were unknown in a correct saga](bug-poller-as-peer-strands-row.md)
 - [A poller kept its member when its routing column changed](bug-poller-routing-column-changes.md)
 - [A poller with more stages than inputs](bug-poller-stages-beyond-capacity.md)
 - [Poller's condition ignored in sent values](bug-poller-where-ignored.md)
+- [The pooled search marked sends and branches beyond the bounds](bug-pooled-search-marks-sends.md)
 - [A read by prefix saw rows in an empty table](bug-prefix-rows-in-empty-table.md)
 - [Two presets implied `at_most_once`](bug-presets-at-most-once.md)
 - [Presets and statements contradicted the defaults of their systems](bug-presets-contradict-defaults.md)
 - [Deleting a fact turned an unknown into a disproof](bug-publisher-doubt-needs-fact.md)
+- [A result that a resend or an error had caused was proven behind a second table](bug-recorded-result-after-resend.md)
 - [A counter that each attempt creates anew hides an input that never completes](bug-recreated-counter-is-progress.md)
 - [A violation was refuted without a setup input](bug-refutation-without-setup-input.md)
 - [A replaced row of a `unique: false` table](bug-replace-leaves-two-rows.md)
@@ -471,6 +503,7 @@ beside an entry holds its experiment or its losing design.
 - [Two counters passed for one sequence, and other senders that do not count](bug-separate-counters.md)
 - [Sequence per row](bug-sequence-per-row.md)
 - [A row that enables a peer](bug-setup-row-of-peer.md)
+- [One update for a payment and its resend hid the resend](bug-shared-update-hides-resend.md)
 - [Early and late signals were proven](bug-signals-early-and-late.md)
 - [Snapshot sends null](bug-snapshot-sends-null.md)
 - [A snapshot of a large company could not be restored](bug-snapshot-with-foreign-classes.md)
@@ -479,6 +512,7 @@ beside an entry holds its experiment or its losing design.
 - [`+1` and `attempt` load as constants](bug-typed-increment-and-attempt-are-constants.md)
 - [A repeated check that ended early crashed its run](bug-unfinished-minimization-crashes-the-run.md)
 - [Bug: an edit of a receiver passed while the check of its sender was unfinished](bug-unfinished-sender-passes-receiver.md)
+- [A wait without a timeout was trusted to end within the retry window](bug-untimed-wait-keeps-window.md)
 - [A wait outlasted the retry window of its workflow](bug-wait-outlasts-retry-window.md)
 - [An operation with the wrong lock dropped out of `serialization`](bug-wrong-lock-name-is-no-peer.md)
 
@@ -520,6 +554,7 @@ beside an entry holds its experiment or its losing design.
 - [A converted base report switched off the test for weakenings](bug-converted-base-report.md)
 - [A copy adds trusted members to another component's declaration](bug-copy-adds-trusted-members.md)
 - [Bug: a copy kept a trusted member that its owner had removed](bug-copy-keeps-removed-mark.md)
+- [Clients of earlier releases passed a gate that fails](bug-earlier-clients-pass-the-gate.md)
 - [Edits passed behind a known hazard, a known duplicate or an exempt send](bug-edit-behind-hazard-or-exempt-send.md)
 - [An edit of a correct step passed behind a known finding](bug-edit-behind-known-finding.md)
 - [`pull --run ''` printed a traceback](bug-empty-run-identifier.md)
@@ -534,6 +569,7 @@ beside an entry holds its experiment or its losing design.
 - [A double charge passed against an outdated base](bug-gate-outdated-bases.md)
 - [Bug: the gate passed deleted work and lost protections](bug-gate-passes-deleted-work.md)
 - [Gate renames](bug-gate-renames.md)
+- [Bug: edits that passed as renames, as new fields, or behind a known hazard](bug-gate-trusts-equivalence.md)
 - [The GitHub jobs expose the publishing token, and miss two events](bug-github-jobs-miss-events.md)
 - [Bug: another literal or an inverted test deleted work, and passed the gate](bug-literal-disables-work.md)
 - [Bug: a further case in a long `match` crashed the gate](bug-long-match-crashes-gate.md)
@@ -546,6 +582,7 @@ beside an entry holds its experiment or its losing design.
 - [A subscriber in pending files was not seen](bug-pending-subscriber-unseen.md)
 - [A third pending component blocks a pair](bug-pending-third-blocks-pair.md)
 - [A publication from outside its repository restored an earlier commit](bug-publication-without-its-repository.md)
+- [Bug: the gate passed a publish that moved ahead of its work](bug-publish-moves-ahead-of-its-work.md)
 - [A known duplicate or hazard hid new work](bug-receiver-behind-known-duplicate.md)
 - [A new type that an operation sends to itself passed the gate](bug-release-sends-new-type-to-itself.md)
 - [A plain rename failed the gate beside an unknown](bug-rename-beside-unknown.md)
@@ -560,6 +597,7 @@ beside an entry holds its experiment or its losing design.
 - [One step was taken for another](bug-step-pairing.md)
 - [The test of a submission's base fails after another test of its file](bug-test-of-a-base-depends-on-test-order.md)
 - [The token of one component could block the publications of another](bug-token-blocks-other-components.md)
+- [Bug: one unfinished check of the base hid every counterexample of a rollout](bug-unfinished-base-hides-rollout-counterexample.md)
 - [Bug: the blockers of an unfinished check of the base counted as known](bug-unfinished-base-lists-more-blockers.md)
 - [An unreachable copy of an update failed the gate](bug-unreachable-copy-creates-rows.md)
 - [An upgrade invalidates a head](bug-upgrade-invalidates-head.md)
@@ -569,6 +607,7 @@ beside an entry holds its experiment or its losing design.
 
 ## Bugs: servers, workers and searches
 
+- [A body of millions of strings silenced a server](bug-body-of-many-strings-holds-server.md)
 - [A cancelled search left its segments](bug-cancel-leaves-segments.md)
 - [A cancellation restarted an equal run](bug-cancel-restarts-equal-run.md)
 - [During a cold start, large runs blocked small ones](bug-cold-start-blocks-small-runs.md)
@@ -584,6 +623,7 @@ beside an entry holds its experiment or its losing design.
 - [Two values beyond a word of the kernel](bug-kernel-word-limits.md)
 - [A verdict at the limit on states depended on timing](bug-limit-races-with-violation.md)
 - [Memory fault is cached](bug-memory-fault-is-cached.md)
+- [A model that exhausted a server's memory got no explanation](bug-model-exhausts-planners.md)
 - [A moderately slow link is never excluded](bug-moderately-slow-link.md)
 - [New run decided by old release](bug-new-run-decided-by-old-release.md)
 - [The long run after a publication was omitted](bug-no-long-run-after-publication.md)
@@ -594,8 +634,10 @@ beside an entry holds its experiment or its losing design.
 - [A partitioned leaf at a kernel limit dropped the rest of its task](bug-partitioned-limit-drops-cubes.md)
 - [A partitioned search ignored its limit, and then called it a fault](bug-partitioned-search-ignored-its-limit.md)
 - [A paused compilation of the kernel blocked every other process](bug-paused-compilation-blocks-checks.md)
+- [A paused fork of a planner held every large run](bug-paused-fork-holds-runs.md)
 - [The number of closed pending sockets depended on timing](bug-pending-socket-test-depends-on-timing.md)
 - [Planner replaced for ever](bug-planner-replaced-for-ever.md)
+- [Another team's run stalled a search that needed all its workers](bug-recalled-workers-stall-search.md)
 - [The bodies of refused submissions stayed in memory](bug-refused-bodies-stay-in-memory.md)
 - [A closed rejection was reported again](bug-rejection-finding-crashes.md)
 - [A scenario of the promise checker starves in its own load](bug-scenario-starves-in-load.md)
@@ -604,8 +646,10 @@ beside an entry holds its experiment or its losing design.
 - [A slow clock reordered publications](bug-slow-clock-reordered-publications.md)
 - [A model of 30 lines with a poller got no answer](bug-small-models-without-answer.md)
 - [A small run waited behind a backlog](bug-small-run-waits-behind-backlog.md)
+- [Replaced snapshots filled the store](bug-snapshots-fill-the-store.md)
 - [A refusal of the solver ended the search](bug-solver-refusal-ends-search.md)
 - [A stalled disk blocked a partitioned search](bug-stalled-disk-blocks-search.md)
+- [A stalled report of a large model held the other runs of its planner](bug-stalled-report-holds-runs.md)
 - [A server that started into a loss hid its metrics](bug-starting-server-hid-its-metrics.md)
 - [A takeover granted a whole deadline again](bug-takeover-exceeds-two-minutes.md)
 - [Overload over TLS](bug-tls-overload.md)
@@ -648,6 +692,7 @@ beside an entry holds its experiment or its losing design.
 - [A full or hung log held runs, and no backup freed it](bug-full-log-held-runs.md)
 - [A hidden home directory broke TLS to PostgreSQL](bug-hidden-home-broke-tls.md)
 - [A timeline history that is damaged while its node is down spreads](bug-history-damaged-while-down.md)
+- [A hung WAL receiver stops all commits while the third node is lost](bug-hung-wal-receiver.md)
 - [An idle session kept a server on a former primary](bug-idle-session-kept-the-former-primary.md)
 - [An idle store deposes its leader](bug-idle-store-deposes-leader.md)
 - [Another node's crash makes an intact disk count as damaged](bug-intact-disk-declared-damaged.md)
@@ -713,6 +758,7 @@ beside an entry holds its experiment or its losing design.
 - [A verification never finishes](bug-verification-never-finishes.md)
 - [Opening a node's directory fails while the node discards its data](bug-version-file-race.md)
 - [A voter follows the deposed primary again](bug-voter-follows-deposed-primary.md)
+- [The store waits for a dead candidate whose voter has only its history file](bug-voter-with-only-a-history-file.md)
 - [Writes lost after store recovery](bug-writes-lost-after-store-recovery.md)
 - [Zeros in both copies of a row, or in a catalog, reach the standbys](bug-zeros-in-both-copies-spread.md)
 - [The leader reports a row on a page of zeros as absent](bug-zeros-read-as-absent-rows.md)
