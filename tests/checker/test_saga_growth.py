@@ -160,9 +160,9 @@ def test_work_for_a_staged_saga(operation, requirement, monkeypatch):
     )
 
 
-def test_invariants_of_a_staged_saga_need_at_most_cubic_work(monkeypatch):
+def test_invariants_of_a_staged_saga_need_no_further_work(monkeypatch):
     small, large = measure_staged_invariants(monkeypatch)
-    assert large.work_count <= 8 * small.work_count
+    assert large.work_count <= 5.5 * small.work_count
     assert_low_growth(small, large._replace(work_count=0))
 
 

@@ -150,7 +150,14 @@ def test_removed_guard_leaves_its_branch_unobserved(run_example):
     assert result.exit_code == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no span has the values of a row")
+class UnreportedDriftError(Exception):
+    pass
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UnreportedDriftError, reason="no span has the values of a row"
+)
 @pytest.mark.parametrize("name", INVISIBLE_DRIFTS)
 def test_drift_of_a_value_is_reported(run_example, name):
-    assert run_example("billing.py", INVISIBLE_DRIFTS[name]).exit_code != 0
+    if run_example("billing.py", INVISIBLE_DRIFTS[name]).exit_code == 0:
+        raise UnreportedDriftError
