@@ -63,6 +63,8 @@ def create_attempt(*spans):
         (CREDIT_STEP, CREDIT.replace("SET", "SET id = $1,"), None),
         (CREDIT_STEP, CREDIT.replace("+", "-"), "amount"),
         (CREDIT_STEP, CREDIT.replace("$2", "1"), "amount"),
+        (CREDIT_STEP, CREDIT.replace("$2", "$2 + 10"), "amount"),
+        (CREDIT_STEP, CREDIT.replace("$2", "$2 + $2"), "amount"),
         (CREDIT_STEP, CREDIT.replace("$2", "$2 * 2"), "amount"),
         (CREDIT_STEP, CREDIT.replace("points + $2", "GREATEST(points, $2)"), "clause"),
         (CREDIT_STEP, CREDIT.replace("points +", "(SELECT points FROM accounts) +"), "path"),
@@ -224,6 +226,8 @@ def test_poller_selects_the_rows_of_its_poll(conform, condition, code):
 
 READ, DELETE = "SELECT * FROM outbox", "DELETE FROM outbox WHERE id = $1"
 MARK = "UPDATE outbox SET sent_at = now() WHERE id = $1"
+SET_FLAG = "UPDATE outbox SET is_sent = true WHERE id = $1"
+CLEANUP = "DELETE FROM outbox WHERE "
 SENT, FAILED = create_publish("paid"), create_publish("paid", is_error=True)
 
 
@@ -234,6 +238,13 @@ SENT, FAILED = create_publish("paid"), create_publish("paid", is_error=True)
         ((READ, "BEGIN", DELETE, SENT, DELETE, SENT, "COMMIT"), 0),
         ((READ + " WHERE sent_at IS NULL AND due_at <= now()", SENT, MARK), 0),
         ((READ, SENT, MARK, "DELETE FROM outbox WHERE sent_at < $1"), 0),
+        ((READ, SENT, SET_FLAG, CLEANUP + "is_sent AND created_at < $1"), 0),
+        ((READ, SENT, SET_FLAG, CLEANUP + "is_sent OR created_at < $1"), 3),
+        ((READ, SENT, SET_FLAG, CLEANUP + "NOT is_sent"), 3),
+        ((READ, SENT, MARK, CLEANUP + "sent_at IS NULL"), 3),
+        ((READ + " WHERE (created_at, id) > ($1, $2)", SENT, DELETE), 3),
+        ((READ + " WHERE id BETWEEN $1 AND $2", SENT, DELETE), 3),
+        ((READ + " WHERE attempts < $1", SENT, DELETE), 3),
         ((READ, FAILED, DELETE, SENT, DELETE), 3),
         ((READ, SENT, DELETE, DELETE), 3),
         ((READ, FAILED, SENT, "DELETE FROM outbox WHERE id = ANY($1)"), 3),

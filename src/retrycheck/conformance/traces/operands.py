@@ -99,7 +99,7 @@ def _read_test(node: Any, table: exp.Table) -> Test | None:
 def read_assignment(
     column: str, node: Any, table: exp.Table
 ) -> tuple[Operand, str, Operand | None]:
-    """Return the value, and if it adds one operand to `column` also the sign and that operand."""
+    """Return the value, and if it only adds to `column` also the sign and the added operand."""
     if not any(item.name.lower() == column for item in _iter_own_columns(node, table)):
         return read_operand(node), "", None
     terms = list(_iter_terms(node, "+"))
@@ -113,7 +113,9 @@ def read_assignment(
     )
     if is_sum and len(others) == 1:
         return Operand("relative", "sum"), others[0][0], read_operand(others[0][1])
-    return Operand("relative", "sum" * is_sum), "", None
+    if is_sum:
+        return Operand("relative", "sum"), "+", Operand("expression")
+    return Operand("relative"), "", None
 
 
 def _iter_terms(node: Any, sign: str) -> Iterator[tuple[str, Any]]:

@@ -7,8 +7,11 @@ from retrycheck.conformance.bindings import list_outboxes
 from retrycheck.conformance.findings import Finding
 from retrycheck.conformance.traces.events import WORK_KINDS, Event, read_outbox_row
 from retrycheck.conformance.traces.expectations import ServiceContext
-from retrycheck.conformance.traces.operands import Test
+from retrycheck.conformance.traces.operands import Operand, Test
 from retrycheck.conformance.traces.records import Attempt
+
+_TIME_TYPES = ("timestamp", "timestamptz", "datetime", "date")
+_NULL = Operand("literal", "null")
 
 
 class RelayChecker:
@@ -24,7 +27,13 @@ class RelayChecker:
         self._relay_events = {
             e for events in sequences if is_relay(events, outbox_tables) for e in events
         }
-        self._marked_columns = {c for e in self._relay_events for c in e.statement.assignments}
+        self._marks = {
+            (event.target, *assignment)
+            for events in sequences
+            if is_relay(events, outbox_tables)
+            for event in _iter_confirming_updates(events)
+            for assignment in event.statement.assignments.items()
+        }
 
     def iter_findings(self, events: tuple[Event, ...]) -> Iterator[tuple[int, Finding]]:
         """`events` are those of one attempt of a relay. Yield the index of an event with each."""
@@ -37,7 +46,8 @@ class RelayChecker:
             hint = "Mark the published rows by their keys, or `accept` this in the bindings."
             yield index, Finding("unverified", "relay", self._subject, message, hint=hint)
         for index, event in enumerate(events):
-            if event.kind == "read" and event.target in self._outboxes and _can_skip_rows(event):
+            is_query = event.kind == "read" and event.target in self._outboxes
+            if is_query and self._can_skip_rows(event):
                 message = "The query of the relay may never select some rows of the outbox."
                 hint = "Select all unpublished rows, or `accept` this in the bindings."
                 yield (
@@ -73,12 +83,23 @@ class RelayChecker:
             if event.outcome == "false" or event.kind not in ("delete", "update" * has_publish):
                 continue
             is_cleanup = event.kind == "delete" and any(
-                test.column in self._marked_columns for test in event.statement.tests
+                _implies_mark(test, value)
+                for test in event.statement.tests
+                for table, column, value in self._marks
+                if (table, column) == (event.target, test.column)
             )
             is_published = has_publish or _count_pending(events, index)
             if not (is_cleanup or (is_published and self._selects_by_key(event))):
                 return index
         return _find_surplus_mark(events)
+
+    def _can_skip_rows(self, event: Event) -> bool:
+        table = self._context.find_table(self._outboxes[event.target].table)
+        columns = table.columns if table else {}
+        time_columns = {name for name in columns if columns[name].type_name in _TIME_TYPES}
+        return bool(event.statement.restriction) or not all(
+            _is_eventual(test, time_columns) for test in event.statement.tests
+        )
 
     def _selects_by_key(self, event: Event) -> bool:
         """A range is no key, since it also covers a row that commits after the read."""
@@ -161,15 +182,30 @@ def _count_pending(events: tuple[Event, ...], index: int) -> int:
     return sum(event.kind == "publish" and not event.is_error for event in uncommitted)
 
 
-def _can_skip_rows(event: Event) -> bool:
-    return bool(event.statement.restriction) or not all(map(_is_eventual, event.statement.tests))
-
-
-def _is_eventual(test: Test) -> bool:
+def _is_eventual(test: Test, time_columns: set[str]) -> bool:
     """Return whether `test` selects by a state or by a time that will come, unlike a cursor."""
     if test.operator in ("<", "<="):
-        return test.operands[0].kind in ("generated", "parameter")
-    return bool(test.column) and test.operator not in (">", ">=")
+        kind = test.operands[0].kind
+        return kind == "generated" or (kind == "parameter" and test.column in time_columns)
+    return test.operator in ("in", "not in")
+
+
+def _iter_confirming_updates(events: tuple[Event, ...]) -> Iterator[Event]:
+    """Yield the updates that commit after a confirmed publish, unlike a claim or a release."""
+    is_confirmed = False
+    for index, event in enumerate(events):
+        if event.kind == "publish":
+            is_confirmed = not event.is_error
+        elif event.kind == "update" and (is_confirmed or _count_pending(events, index)):
+            yield event
+
+
+def _implies_mark(test: Test, value: Operand) -> bool:
+    """Return whether `test` holds only after a mark has assigned `value` to its column."""
+    if value.kind == "literal":
+        return value != _NULL and test.operator == "in" and test.operands == (value,)
+    is_set = test.operator == "not in" and test.operands == (_NULL,)
+    return value.kind in ("generated", "parameter") and (is_set or test.operator in ("<", "<="))
 
 
 def _is_mark(event: Event) -> bool:
