@@ -5,6 +5,7 @@ Keys, parameters and input fields are recorded as digests, since only their equa
 
 import contextlib
 import enum
+import functools
 import hashlib
 import re
 from collections.abc import Iterator, Mapping
@@ -16,6 +17,7 @@ from opentelemetry.trace import Span, SpanKind
 _TRACER = trace.get_tracer("retrycheck_otel")
 _PSYCOPG2_LEVELS = {1: "READ COMMITTED", 2: "REPEATABLE READ", 3: "SERIALIZABLE"}
 _SERVER_MEMBERS = {"server.address": "host", "server.port": "port", "db.namespace": "dbname"}
+_PARAMETER_KEYWORDS = ("params", "params_seq", "vars", "vars_list", "args")
 _CONTROL_STATEMENT = re.compile(
     r"\s*(?:(?P<begin>BEGIN|START)\b.*|(?:COMMIT|END|ROLLBACK|ABORT)(?: WORK)?[\s;]*)",
     re.IGNORECASE,
@@ -144,6 +146,9 @@ class _Recorder:
         self._server = {
             name: str(getattr(source, member, "")) for name, member in _SERVER_MEMBERS.items()
         }
+        # PyMySQL has the name of the database in `db`, as bytes once it has connected.
+        if name := getattr(source, "db", None):
+            self._server["db.namespace"] = _decode_text(name)
 
     def record_control(self, text: str) -> None:
         with self.record_query(text):
@@ -206,6 +211,8 @@ class TracedConnection(_Proxy):
             self._record_unknown_call(name)
         if name == "autocommit" and hasattr(self._target, "get_autocommit"):
             return self._set_autocommit
+        if name in ("ping", "connect") and hasattr(self._target, "thread_id"):
+            return functools.partial(self._record_reconnection, getattr(self._target, name))
         return super().__getattr__(name)
 
     def cursor(self, *arguments: Any, **options: Any) -> "_TracedCursor":
@@ -263,13 +270,24 @@ class TracedConnection(_Proxy):
         with self._record_end("COMMIT") if is_committed else contextlib.nullcontext():
             self._target.autocommit(value)
 
+    def _record_reconnection(self, method: Any, *arguments: Any, **options: Any) -> Any:
+        """A new session of PyMySQL has neither the transaction nor the settings of the last."""
+        # Each handshake has a new random `salt`, while a restarted server reuses thread ids.
+        salt = getattr(self._target, "salt", None)
+        try:
+            return method(*arguments, **options)
+        finally:
+            if getattr(self._target, "salt", None) != salt:
+                with self._record_end("ROLLBACK"):
+                    pass
+                self._recorder.record_control("DISCARD ALL")
+
     def _record_unknown_call(self, name: str) -> None:
         """`conform` does not understand this text, and so leaves the attempt unverified."""
         self._recorder.record_control(f"CALL {name}()")
 
     def _format_query(self, query: Any) -> str:
-        text = query.as_string(self._target) if hasattr(query, "as_string") else query
-        return str(text.decode(errors="replace") if isinstance(text, bytes) else text)
+        return _decode_text(query.as_string(self._target) if hasattr(query, "as_string") else query)
 
     def _record_query(self, query: Any, parameters: Any, cursor: Any) -> Any:
         if control := _CONTROL_STATEMENT.fullmatch(text := self._format_query(query)):
@@ -301,29 +319,43 @@ class _TracedCursor(_Proxy):
     def __iter__(self) -> Iterator[Any]:
         return iter(self._target)
 
+    def __next__(self) -> Any:
+        return next(self._target)
+
     def __getattr__(self, name: str) -> Any:
         if name in _UNTRACED_CURSOR_METHODS and hasattr(self._target, name):
             self._connection._record_unknown_call(name)
         return self._connection if name == "connection" else super().__getattr__(name)
 
     def stream(self, query: Any, parameters: Any = None, **options: Any) -> Iterator[Any]:
+        parameters = _pop_parameters(parameters, options)
         with self._connection._record_query(query, parameters, None):
             pass
         yield from self._target.stream(query, parameters, **options)
 
     def execute(self, query: Any, parameters: Any = None, **options: Any) -> Any:
+        parameters = _pop_parameters(parameters, options)
         with self._connection._record_query(query, parameters, self._target):
             result = self._target.execute(query, parameters, **options)
         return self if result is self._target else result
 
-    def executemany(self, query: Any, rows: Any, **options: Any) -> Any:
-        connection, rows = self._connection, list(rows)
+    def executemany(self, query: Any, rows: Any = None, **options: Any) -> Any:
+        connection, rows = self._connection, list(_pop_parameters(rows, options) or ())
         if not rows:
             return self._target.executemany(query, rows, **options)
         with connection._record_query(query, rows[0], self._target if len(rows) == 1 else None):
             result = self._target.executemany(query, rows, **options)
         connection._recorder.record_rows(connection._format_query(query), rows[1:], None)
         return result
+
+
+def _pop_parameters(parameters: Any, options: dict[str, Any]) -> Any:
+    """Each driver has its own keyword for the parameters of a query."""
+    return next((options.pop(name) for name in _PARAMETER_KEYWORDS if name in options), parameters)
+
+
+def _decode_text(text: object) -> str:
+    return str(text.decode(errors="replace") if isinstance(text, bytes) else text)
 
 
 def _is_autocommit(connection: Any) -> bool:

@@ -96,6 +96,13 @@ WRAPPER = 'wrap_connection = lambda connection: otel.TracedConnection(connection
 HANDLERS = {
     "helper": (WRAPPER + DRIVER_HANDLER, []),
     "helper_and_stock": (STOCK + WRAPPER + DRIVER_HANDLER, []),
+    "driver_keywords": (
+        WRAPPER
+        + DRIVER_HANDLER.replace("[order_id]", "params=[order_id]").replace(
+            "cursor.fetchone()", "next(cursor)"
+        ),
+        [],
+    ),
     "orm": (ORM_HANDLER, []),
     "stock": (STOCK + "wrap_connection = lambda c: c\n" + DRIVER_HANDLER, ["transactions: shop"]),
 }
@@ -200,6 +207,8 @@ services:
         ("connection.begin()", 1),
         ("connection.autocommit(True); connection.autocommit(False)", 1),
         ("connection.close(); connection.connect()", 1),
+        ("connection.ping(True)", 0),
+        ("connection._sock.shutdown(2); connection.ping(True)", 1),
         ("connection.query('COMMIT')", 3),
     ],
 )
@@ -211,4 +220,5 @@ def test_helper_records_the_implicit_commits_of_mysql(conform, mysql_server, cod
     options = json.dumps(address | {"user": "root", "database": "schedules"})
     command = [sys.executable, "-c", MYSQL_PROGRAM, options, code]
     traces = subprocess.check_output(command, env=get_service_environment(), text=True)
+    assert '"schedules"' in traces
     assert conform(MYSQL_MODEL, traces=traces).exit_code == exit_code
