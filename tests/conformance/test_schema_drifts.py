@@ -37,6 +37,7 @@ PARTITION = "TABLE part PARTITION OF payments FOR VALUES WITH (MODULUS 1, REMAIN
 FUNCTION = """CREATE FUNCTION erase() RETURNS trigger LANGUAGE plpgsql
 AS $$ BEGIN DELETE FROM payments; RETURN NULL; END $$;"""
 CASCADE = f"{ALTER} ADD FOREIGN KEY (order_id) REFERENCES orders ON DELETE CASCADE;"
+REFERENCE = f"CREATE TABLE tenants (id int PRIMARY KEY); {ALTER} ADD tenant int REFERENCES tenants;"
 LONG_NAME = "i" * 70
 MISSING = "missing-unique-index: table shop.payments: (order_id)"
 COARSE = "collation: table shop.payments: order_id"
@@ -146,6 +147,11 @@ CASES = {
         f"{KEYED} CREATE TABLE orders (id text PRIMARY KEY); {CASCADE}",
         "cascade: table shop.payments: (order_id)",
     ),
+    "cascade on a partition": (
+        f"{PARTITIONED} CREATE {PARTITION}{INDEX} CREATE TABLE orders (id text PRIMARY KEY);"
+        + CASCADE.replace("payments", "part"),
+        "cascade: table shop.payments: (order_id)",
+    ),
     "dropped cascade": (
         f"{KEYED} CREATE TABLE orders (id text PRIMARY KEY); {CASCADE}"
         f"{ALTER} DROP CONSTRAINT payments_order_id_fkey;",
@@ -221,6 +227,7 @@ MYSQL = OUTBOX + KEYED.replace("payments", "`payments`").replace(");", ") COLLAT
         (MYSQL, None),
         (MYSQL.replace("utf8mb4_bin", "utf8mb4_0900_ai_ci"), "collation"),
         (MYSQL.replace(" COLLATE=utf8mb4_bin", ""), "collation"),
+        (f"{MYSQL}{ALTER} TRUNCATE PARTITION ALL;", "truncation"),
         (f"{MYSQL}{ALTER} CONVERT TO CHARACTER SET utf8mb4;", "collation"),
         (f"{MYSQL}{ALTER} COMMENT='a' ENGINE=MyISAM;", "durability"),
         (f"{MYSQL}{ALTER} MODIFY order_id nvarchar(9) NOT NULL;", "collation"),
@@ -370,6 +377,11 @@ def test_check_admits_the_values_of_the_model(conform, database_server, change, 
     ("sql", "subjects"),
     [
         ("TRUNCATE TABLE other, ONLY payments CASCADE", ["table shop.payments"]),
+        ("DO $$ BEGIN TRUNCATE payments; END $$", ["table shop.payments"]),
+        ("DO $$ BEGIN DELETE FROM payments; PERFORM 1 WHERE true; END $$", ["table shop.payments"]),
+        ("WITH moved AS (DELETE FROM payments RETURNING *) SELECT 1", ["table shop.payments"]),
+        (f"DROP TABLE payments; {KEYED}", ["table shop.payments"]),
+        (f"{REFERENCE} TRUNCATE tenants CASCADE", ["table shop.payments"]),
         ("DELETE FROM outbox", ["outbox shop.outbox"]),
         ("DELETE FROM payments WHERE amount < 0", []),
     ],
@@ -377,3 +389,29 @@ def test_check_admits_the_values_of_the_model(conform, database_server, change, 
 def test_migration_that_empties_a_table_is_unverified(conform, sql, subjects):
     codes = conform(MODEL, sql=OUTBOX + KEYED + sql).list_codes()
     assert codes == [f"truncation: {subject}: schema.sql" for subject in subjects]
+
+
+@pytest.mark.parametrize(("values", "exit_code"), [("'small', 'large'", 0), ("'small', 'old'", 1)])
+def test_domain_admits_the_values_of_the_model(conform, database_server, values, exit_code):
+    sql = f"CREATE DOMAIN size AS text CHECK (VALUE IN ({values}));"
+    sql += OUTBOX + KEYED.replace("coupon text", "coupon size")
+    model = MODEL.replace("optional: string", "optional: [small, large]")
+    for text in (sql, dump_database(database_server, sql)):
+        assert conform(model, sql=text).exit_code == exit_code
+
+
+@pytest.mark.parametrize("column_type", ["text CHECK (topic IN ({}))", "topic_name"])
+@pytest.mark.parametrize(("values", "exit_code"), [("'receipts', 'bills'", 0), ("'bills'", 1)])
+def test_outbox_admits_the_topics_of_the_model(conform, column_type, values, exit_code):
+    sql = f"CREATE TYPE topic_name AS ENUM ({values});{KEYED}"
+    sql += OUTBOX.replace("text", column_type.format(values))
+    bindings = "services: {shop: {outboxes: {outbox: {table: outbox, topic_column: topic}}}}"
+    codes = conform(MODEL, sql=sql, bindings=bindings).list_codes()
+    assert codes == ["values: outbox shop.outbox"] * exit_code
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a model has no foreign keys")
+def test_foreign_key_that_rejects_an_insert_is_reported(conform):
+    sql = f"{OUTBOX}{KEYED} CREATE TABLE orders (id text PRIMARY KEY);"
+    sql += f"{ALTER} ADD FOREIGN KEY (order_id) REFERENCES orders;"
+    assert conform(MODEL, sql=sql).exit_code != 0

@@ -196,6 +196,27 @@ class Catalog:
     type_schemas: set[str] = field(default_factory=set)
     events: dict[str, Constraint] = field(default_factory=dict)
     collations: dict[str, bool] = field(default_factory=dict)
+    drop_locations: dict[tuple[str, str], Location] = field(default_factory=dict)
+
+    def drop_table(self, table: SqlTable, location: Location) -> None:
+        if table.parent:
+            self.truncate_table(table.parent, location, has_cascade=False)
+        self.drop_locations[table.schema or "public", table.name] = location
+        for each in (table, *self.list_partitions(table)):
+            del self.tables[each.schema, each.name]
+
+    def truncate_table(self, table: SqlTable, location: Location, has_cascade: bool) -> None:
+        tables = [table]
+        for emptied in tables if has_cascade else ():
+            tables.extend(
+                other
+                for other in self.tables.values()
+                if other not in tables
+                and any(key.referenced_table is emptied for key in other.constraints)
+            )
+        for each in tables:
+            if location not in each.truncations:
+                each.truncations.append(location)
 
     def add_constraint(self, table: SqlTable, constraint: Constraint, suffix: str) -> None:
         """`suffix` ends the name that PostgreSQL gives to a constraint without one."""

@@ -28,6 +28,7 @@ from retrycheck.conformance.sql.table_defects import (
     iter_cascade_findings,
     iter_indirect_writers,
     iter_outbox_findings,
+    iter_refused_topics,
     iter_table_defects,
 )
 from retrycheck.model.syntax.nodes import Node
@@ -57,6 +58,7 @@ def compare_catalog(services: list[Service], catalog: Catalog, bindings: Binding
             outbox_binding = service_binding.outboxes.get(outbox, OutboxBinding(outbox))
             names.append(outbox_binding.table.lower())
             findings += iter_outbox_findings(service, outbox, outbox_binding, catalog)
+            findings += iter_refused_topics(service, outbox, outbox_binding, catalog, bindings)
             subject = f"outbox {service.name}.{outbox}"
             subjects |= dict.fromkeys(catalog.find_tables(names[-1]), subject)
         for table in service.tables.values():

@@ -47,8 +47,10 @@ _NEUTRAL_ACTIONS = (
     "ALTER CONSTRAINT",
 )
 _NEUTRAL_MYSQL_ACTIONS = (
-    *("ALTER INDEX", "ADD PARTITION", "DROP PARTITION", "REORGANIZE PARTITION"),
-    *("TRUNCATE PARTITION", "REMOVE PARTITIONING"),
+    "ALTER INDEX",
+    "ADD PARTITION",
+    "REORGANIZE PARTITION",
+    "REMOVE PARTITIONING",
 )
 _OPTION_ACTIONS = (
     *(*NEUTRAL_TABLE_OPTIONS, *COLLATION_PHRASES, "ENGINE", "DEFAULT", "PARTITION BY", "SET ("),
@@ -130,6 +132,8 @@ class TableEditor:
             *_NEUTRAL_ACTIONS, *_NEUTRAL_MYSQL_ACTIONS * self._catalog.is_mysql
         ):
             pass
+        elif self._catalog.is_mysql and cursor.find_phrase("TRUNCATE PARTITION", "DROP PARTITION"):
+            self._catalog.truncate_table(table, location, has_cascade=False)
         elif cursor.take_phrase("CONVERT TO"):
             read_table_options(table, cursor)
             for column in table.columns.values():

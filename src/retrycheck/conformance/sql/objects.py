@@ -5,6 +5,7 @@ from retrycheck.conformance.sql.catalog import Catalog, Constraint
 from retrycheck.conformance.sql.cursor import Cursor, StatementError
 from retrycheck.conformance.sql.options import (
     check_sequence_options,
+    read_admitted_values,
     read_collation,
     read_column_type,
 )
@@ -46,14 +47,20 @@ def apply_object_statement(catalog: Catalog, verb: str, noun: str, cursor: Curso
             name = _take_type_name(catalog, cursor)
             cursor.take_phrase("AS")
             domain = catalog.domains[name] = read_column_type(catalog, cursor)
-            while phrase := cursor.seek_phrase("COLLATE", "NOT NULL"):
+            while phrase := cursor.seek_phrase("COLLATE", "NOT NULL", "CHECK"):
                 if phrase == "COLLATE":
                     domain.collation = read_collation(phrase, cursor)
+                elif phrase == "CHECK":
+                    if values := read_admitted_values(cursor.take_group().tokens):
+                        earlier = domain.literals or values
+                        domain.literals = tuple(value for value in earlier if value in values)
                 else:
                     domain.is_nullable, domain.is_required_by_domain = False, True
         case "ALTER", "DOMAIN" | "SCHEMA" | "COLLATION":
             cursor.take_qualified_name()
             cursor.expect_phrase("OWNER TO", "ADD", "VALIDATE", "DEFAULT", "CHARACTER", "REFRESH")
+            if cursor.seek_phrase("CHECK") and read_admitted_values(cursor.take_group().tokens):
+                raise StatementError("its values are not applied to the columns of the domain")
         case "CREATE", "SCHEMA" | "DATABASE":
             catalog.schema_names.add(cursor.take_name())
             if cursor.seek_phrase("CREATE"):

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from retrycheck.conformance.allowlists import is_system_table
+from retrycheck.conformance.sql.cursor import Cursor
 from retrycheck.conformance.sql.scripts import Token, iter_body_tokens
 
 _WORD = re.compile(r"\w+")
@@ -18,6 +19,13 @@ _KNOWN_LANGUAGES = ("sql", "plpgsql", "c", "internal")
 _NAME_PREFIXES = ("INTO", "INSERT", "IGNORE", "AS", "WITH", "RECURSIVE", "COPY", ":", ")")
 
 
+class Truncation(NamedTuple):
+    """With `has_cascade`, the tables that reference `qualified_name` lose their rows too."""
+
+    qualified_name: tuple[str, ...]
+    has_cascade: bool
+
+
 class Code(NamedTuple):
     """`words` omits comments. Code that `is_dynamic` can execute any statement."""
 
@@ -25,6 +33,7 @@ class Code(NamedTuple):
     calls: frozenset[str] = frozenset()
     changes_schema: bool = False
     is_dynamic: bool = False
+    truncations: frozenset[Truncation] = frozenset()
 
     def combine(self, other: "Code") -> "Code":
         return Code(
@@ -32,6 +41,7 @@ class Code(NamedTuple):
             self.calls | other.calls,
             self.changes_schema or other.changes_schema,
             self.is_dynamic or other.is_dynamic,
+            self.truncations | other.truncations,
         )
 
 
@@ -64,7 +74,21 @@ def read_code(tokens: list[Token], has_body: bool = False) -> Code:
             calls.add(name)
     calls -= set(map(str.lower, common_tables))
     words = frozenset(word for token in tokens for word in _WORD.findall(token.text.lower()))
-    return Code(words, frozenset(calls), changes_schema, is_dynamic)
+    truncations = frozenset(_iter_truncations(tokens))
+    return Code(words, frozenset(calls), changes_schema, is_dynamic, truncations)
+
+
+def _iter_truncations(tokens: list[Token]) -> Iterator[Truncation]:
+    """Yield the tables of each `TRUNCATE`, and of each `DELETE` without `WHERE`, at any depth."""
+    for start in (i for i, token in enumerate(tokens) if token.keyword in ("TRUNCATE", "DELETE")):
+        cursor, names = Cursor(tokens[start:]), []
+        has_name = cursor.take_phrase("TRUNCATE TABLE", "TRUNCATE", "DELETE FROM")
+        while has_name and cursor and cursor.get_token().is_name:
+            cursor.take_phrase("ONLY")
+            names.append(tuple(cursor.take_qualified_name()))
+            has_name = cursor.take_phrase("* ,", ",")
+        if (end := cursor.seek_phrase("WHERE", "CASCADE", ";", ")")) != "WHERE":
+            yield from (Truncation(name, end == "CASCADE") for name in names)
 
 
 def _is_known_language(token: Token) -> bool:

@@ -18,6 +18,7 @@ from retrycheck.conformance.sql.objects import OBJECT_NOUNS, apply_object_statem
 from retrycheck.conformance.sql.options import UNLOGGED_DEFECT
 from retrycheck.conformance.sql.routines import Code, read_code
 from retrycheck.conformance.sql.scripts import Token, is_mysql_script, iter_statements
+from retrycheck.schema.locations import Location
 
 _DATA_STATEMENTS = ("INSERT", "UPDATE", "DELETE", "REPLACE", "MERGE", "WITH", "SELECT", "COPY")
 _NEUTRAL_STATEMENTS = (
@@ -132,24 +133,11 @@ class _Replay:
         elif verb := cursor.take_phrase("CREATE", "ALTER", "DROP"):
             self._apply_definition(verb, cursor)
         elif cursor.take_phrase("DO"):
-            self._check_code(read_code(cursor.take_rest(), has_body=True))
-        elif cursor.find_phrase("TRUNCATE") or (
-            cursor.find_phrase("DELETE FROM") and not Cursor(cursor.tokens).seek_phrase("WHERE")
-        ):
-            self._truncate_tables(cursor)
-        elif cursor.find_phrase(*_DATA_STATEMENTS):
+            self._check_code(read_code(cursor.take_rest(), has_body=True), first.get_location())
+        elif cursor.find_phrase(*_DATA_STATEMENTS, "TRUNCATE"):
             self._apply_data_statement(cursor)
         else:
             cursor.expect_phrase(*_NEUTRAL_STATEMENTS)
-
-    def _truncate_tables(self, cursor: Cursor) -> None:
-        location = cursor.get_location()
-        cursor.take_phrase("TRUNCATE TABLE", "TRUNCATE", "DELETE FROM")
-        self._check_code(read_code(cursor.tokens))
-        for item in cursor.iter_items():
-            item.take_phrase("ONLY")
-            if table := self._find_table(item.take_qualified_name()):
-                table.truncations.append(location)
 
     def _apply_data_statement(self, cursor: Cursor) -> None:
         code, strings = read_code(cursor.tokens), cursor.list_strings()
@@ -162,12 +150,16 @@ class _Replay:
                 self._select_schema(strings[1], cursor.tokens[-2].keyword == "TRUE")
             else:
                 self._check_settings(f"{strings[0]} = {strings[1]}")
-        self._check_code(code)
+        self._check_code(code, cursor.get_location())
         if cursor.seek_phrase("INSERT", "REPLACE", "MERGE", "INTO") == "INTO":
             raise StatementError("the effect of `INTO` is unknown")
 
-    def _check_code(self, code: Code) -> None:
+    def _check_code(self, code: Code, location: Location) -> None:
+        """Record the tables that `code` empties, and refuse its other effects on the schema."""
         code = self._catalog.collect_code(code, by_calls=True)
+        for qualified_name, has_cascade in code.truncations:
+            if table := self._find_table(list(qualified_name)):
+                self._catalog.truncate_table(table, location, has_cascade)
         if code.changes_schema or code.is_dynamic:
             raise StatementError("its code is not executed")
         for name in sorted(code.calls - self._catalog.routines.keys()):
@@ -179,7 +171,7 @@ class _Replay:
         if cursor.take_phrase("SEARCH_PATH TO", "SEARCH_PATH =", "SCHEMA"):
             self._select_schema(cursor.format_rest(), is_local)
         else:
-            self._check_code(read_code(cursor.tokens))
+            self._check_code(read_code(cursor.tokens), cursor.tokens[0].get_location())
             self._check_settings(cursor.format_rest())
 
     def _check_settings(self, assignments: str) -> None:
@@ -217,8 +209,7 @@ class _Replay:
             case "DROP", "TABLE":
                 for item in cursor.iter_items():
                     if table := self._find_table(item.take_qualified_name()):
-                        for each in (table, *self._catalog.list_partitions(table)):
-                            del self._catalog.tables[each.schema, each.name]
+                        self._catalog.drop_table(table, cursor.tokens[0].get_location())
             case "CREATE", "INDEX":
                 self._create_index(cursor, is_optional, "UNIQUE" in modifiers)
             case "CREATE", "TRIGGER" | "RULE":
@@ -272,6 +263,8 @@ class _Replay:
                     return
                 raise StatementError(f"an earlier statement creates the table {name}")
         table = SqlTable(schema, name, location, spelling)
+        if drop_location := self._catalog.drop_locations.get((schema or "public", name)):
+            table.truncations.append(drop_location)
         editor = TableEditor(self._catalog, table)
         if phrase := cursor.take_phrase("PARTITION OF", "LIKE"):
             self._copy_table(source := self._take_table(cursor), table, has_indexes=True)

@@ -3,9 +3,11 @@
 from collections.abc import Iterator
 from pathlib import Path
 
-from retrycheck.conformance.bindings import OutboxBinding
+from retrycheck.conformance.bindings import Bindings, OutboxBinding
 from retrycheck.conformance.declarations import Service
+from retrycheck.conformance.documents import get_text
 from retrycheck.conformance.findings import Finding, format_names
+from retrycheck.conformance.procedures import iter_step_nodes
 from retrycheck.conformance.sql.catalog import Catalog, Constraint, SqlTable
 from retrycheck.schema.locations import Location
 
@@ -55,7 +57,8 @@ def iter_cascade_findings(
 ) -> Iterator[Finding]:
     """`subjects` has the modelled tables and outboxes. No step deletes from `permanent_tables`."""
     for table, subject in subjects.items():
-        for key in table.constraints:
+        tables = (table, *catalog.list_partitions(table))
+        for key in (item for each in tables for item in each.constraints):
             parent = key.referenced_table
             is_dropped = parent is not None and parent not in catalog.tables.values()
             if key.delete_action and not is_dropped and parent not in permanent_tables:
@@ -101,6 +104,24 @@ def iter_outbox_findings(
                     index.location,
                     "If the code gives each message a new value, `accept` this in the bindings.",
                 )
+
+
+def iter_refused_topics(
+    service: Service, outbox: str, binding: OutboxBinding, catalog: Catalog, bindings: Bindings
+) -> Iterator[Finding]:
+    """Compare the topics of the steps with the type and the checks of the `topic_column`."""
+    steps = (s for item in service.operations.values() for s in iter_step_nodes(item.steps))
+    topics = {get_text(step, "publish") for step in steps if get_text(step, "outbox") == outbox}
+    name, subject = binding.topic_column.lower(), f"outbox {service.name}.{outbox}"
+    for table in catalog.find_tables(binding.table.lower()):
+        if column := table.columns.get(name):
+            value_lists = [item.literals for item in table.constraints if item.columns == [name]]
+            for values in filter(None, (catalog.get_type(column).literals, *value_lists)):
+                if refused := sorted(topics - {"", *map(bindings.find_topic, values)}):
+                    message = f"The column {name} refuses the topics {format_names(refused)}."
+                    yield Finding(
+                        "mismatch", "values", subject, message, service.location, column.location
+                    )
 
 
 def iter_indirect_writers(catalog: Catalog, modelled_names: set[str]) -> Iterator[Finding]:
