@@ -271,6 +271,7 @@ RELAX = f"CREATE FUNCTION relax() RETURNS int LANGUAGE plpgsql AS $$ BEGIN {DROP
         "DO $$ BEGIN DROP /* all */ SCHEMA public CASCADE; END $$;",
         "WITH job AS (SELECT cron.schedule('0 0 * * *', 'TRUNCATE payments')) SELECT 1;",
         "UPDATE pg_index SET indisunique = false;",
+        "TRUNCATE :table_name;",
         "CREATE EVENT TRIGGER e ON ddl_command_end EXECUTE FUNCTION relax();",
         "CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p;",
         "CREATE SCHEMA other CREATE TABLE payments (order_id text);",

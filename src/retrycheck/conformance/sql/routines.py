@@ -83,7 +83,7 @@ def _iter_truncations(tokens: list[Token]) -> Iterator[Truncation]:
     for start in (i for i, token in enumerate(tokens) if token.keyword in ("TRUNCATE", "DELETE")):
         cursor, names = Cursor(tokens[start:]), []
         has_name = cursor.take_phrase("TRUNCATE TABLE", "TRUNCATE", "DELETE FROM")
-        while has_name and cursor and cursor.get_token().is_name:
+        while has_name and cursor and not cursor.find_phrase("(", ","):
             cursor.take_phrase("ONLY")
             names.append(tuple(cursor.take_qualified_name()))
             has_name = cursor.take_phrase("* ,", ",")
