@@ -532,6 +532,7 @@ beside an entry holds its experiment or its losing design.
 - [`import` drafts a topic that does not load](bug-conform-draft-of-differing-enumerations.md)
 - [`conform` drops the effects of some queries](bug-conform-drops-query-effects.md)
 - [The annotations and the SARIF of `conform` miss their files](bug-conform-formats-miss-locations.md)
+- [The helper missed a reconnection and the database of PyMySQL](bug-conform-helper-misses-reconnection.md)
 - [`retrycheck_otel` records transactions that do not exist, and misses others' ends](bug-conform-helper-misses-transactions.md)
 - [`retrycheck_otel` records commits that failed, and omits some that happened](bug-conform-helper-records-wrong-commits.md)
 - [`conform` ignores code that changes a table from elsewhere](bug-conform-ignores-indirect-writers.md)
@@ -542,10 +543,14 @@ beside an entry holds its experiment or its losing design.
 - [`import` moves a write of another connection into the transaction](bug-conform-import-moves-write.md)
 - [`conform` keeps an index that a migration has dropped](bug-conform-keeps-dropped-index.md)
 - [A column named `engine` makes `conform` read PostgreSQL as MySQL](bug-conform-misdetects-mysql.md)
+- [`conform` missed migrations and cascades that delete rows](bug-conform-misses-deleted-rows.md)
 - [`conform` accepts statements with indirect effects](bug-conform-misses-indirect-drifts.md)
 - [`conform` misses a MySQL engine without transactions](bug-conform-misses-mysql-engine.md)
+- [`conform` missed values that a domain or an outbox refuses](bug-conform-misses-refused-values.md)
 - [An array that is not required never conforms](bug-conform-optional-array.md)
+- [`conform` accepted a relay that loses rows](bug-conform-relay-skips-rows.md)
 - [`conform` skips a forward migration](bug-conform-skips-forward-migration.md)
+- [`conform` did not compare a sum of three terms](bug-conform-skips-longer-sums.md)
 - [An `int` conforms with a timestamp or a `real`](bug-conform-skips-other-types.md)
 - [`conform` compares only one of two messages with one name](bug-conform-skips-second-message.md)
 - [`conform` skips the clauses and spans that it does not know](bug-conform-skips-unknown-clauses.md)
