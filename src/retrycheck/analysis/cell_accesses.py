@@ -359,10 +359,10 @@ class AccessAnalysis:
 
 def can_overlap(first: Cell, second: Cell) -> bool:
     """Tell whether both are of one column, and no literals separate their keys."""
+    if first.column != second.column or first.table != second.table:
+        return False
     pairs = zip(first.key, second.key, strict=False)
-    return (first.table, first.column) == (second.table, second.column) and not any(
-        isinstance(a, Constant) and isinstance(b, Constant) and a != b for a, b in pairs
-    )
+    return not any(isinstance(a, Constant) and isinstance(b, Constant) and a != b for a, b in pairs)
 
 
 def get_assignments(write: Write) -> dict[str, Expression]:

@@ -4,7 +4,7 @@ import functools
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from itertools import chain
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar, TypeVarTuple
 
 from retrycheck.analysis.footprints import can_reach_end, get_key
 from retrycheck.analysis.partial_bindings import collect_partial_bindings
@@ -45,6 +45,7 @@ EXISTENCE = ""
 
 _Work = Write | Publish | Call
 _T = TypeVar("_T")
+_Arguments = TypeVarTuple("_Arguments")
 
 
 class Use(NamedTuple):
@@ -327,6 +328,21 @@ def list_outcome_variables(flow: DataFlow, call: Call) -> list[Expression]:
 def get_data_flow(operation: Operation) -> DataFlow:
     """Return a flow that the analyses of one check, and of the other goals, share."""
     return DataFlow(operation)
+
+
+def memoize_by_flow(
+    compute: Callable[[DataFlow, *_Arguments], _T],
+) -> Callable[[DataFlow, *_Arguments], _T]:
+    """Like `memoize_by_step`, by the values and types of the arguments: `1` is not `True`."""
+
+    @functools.wraps(compute)
+    def get_result(flow: DataFlow, *arguments: *_Arguments) -> _T:
+        if (key := (compute, *arguments, *map(type, arguments))) not in flow.step_memo:
+            flow.step_memo[key] = compute(flow, *arguments)
+        result: _T = flow.step_memo[key]
+        return result
+
+    return get_result
 
 
 def memoize_by_step(compute: Callable[[DataFlow, Step], _T]) -> Callable[[DataFlow, Step], _T]:

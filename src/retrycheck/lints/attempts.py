@@ -334,16 +334,12 @@ class Attempt:
         exists = None if assigned else self.get_cell(cell.row, EXISTENCE, step)
         if exists == Constant(True):
             return None
-        is_kept = self._tests_null(step, cell.column) if assigned else exists != Constant(False)
+        null_tests = _list_null_tests(self.flow, step) if assigned else ()
+        is_tested = any(is_column(test.left, cell.column) for test in null_tests)
+        is_kept = is_tested if assigned else exists != Constant(False)
         if not is_kept or Constant in (type(value), type(self.get_cell(*cell, step))):
             return value
         return self._first_values.setdefault(cell, value)
-
-    def _tests_null(self, write: Write, column: str) -> bool:
-        tests = (
-            n for n in self.flow.iter_nodes(list_guards(self.flow, write)) if type(n) is Binary
-        )
-        return any(is_column(test.left, column) and test.right == Constant(None) for test in tests)
 
     def list_receivers(self, step: Step) -> list[Attempt]:
         """Return an attempt of each callee, subscriber or poller to which `step` gives an input."""
@@ -397,6 +393,12 @@ class Attempt:
 def _collect_tested_names(flow: DataFlow, _: Step) -> set[str]:
     nodes = flow.iter_nodes(list_tests(flow))
     return {getattr(node, "member", None) or getattr(node, "name", "") for node in nodes}
+
+
+@memoize_by_step
+def _list_null_tests(flow: DataFlow, write: Step) -> list[Binary]:
+    nodes = flow.iter_nodes(list_guards(flow, write))
+    return [node for node in nodes if type(node) is Binary and node.right == Constant(None)]
 
 
 def _list_possible_writes(flow: DataFlow, table: str, column: str) -> list[Step]:

@@ -20,7 +20,7 @@ from itertools import chain
 from typing import Any
 
 from retrycheck.analysis.cell_accesses import get_assignments
-from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.data_flows import DataFlow, memoize_by_flow, memoize_by_step
 from retrycheck.analysis.footprints import (
     Channel,
     can_reach_end,
@@ -97,7 +97,7 @@ from retrycheck.lints.successors import (
     iter_successors,
     list_callers,
 )
-from retrycheck.lints.version_guards import is_column, is_increment, list_guards
+from retrycheck.lints.version_guards import is_increment, list_guards
 from retrycheck.model.expressions import Binary, BindingMember, Constant, RowColumn
 from retrycheck.model.steps import (
     Call,
@@ -105,6 +105,7 @@ from retrycheck.model.steps import (
     Insert,
     Publish,
     Read,
+    Step,
     Update,
     Write,
     get_expressions,
@@ -419,6 +420,13 @@ def _calls_external(site: StepInstance) -> bool:
 def _list_row_sends(profile: ServiceProfile, name: str, table: str) -> list[Publish | Call]:
     """Return the sends that depend on a row of `table`, if `name` brings no further field."""
     flow, identity = profile.get_data_flow(name), profile.service.operations[name].input.identity
+    return _select_row_sends(flow, table, identity)
+
+
+@memoize_by_flow
+def _select_row_sends(
+    flow: DataFlow, table: str, identity: tuple[str, ...]
+) -> list[Publish | Call]:
     statements = [s for s in flow.steps if isinstance(s, Read | Write) and s.table == table]
     key = flow.collect_fields(part for step in statements for part in step.key)
     stored = [v for s in statements if isinstance(s, Write) for v in get_assignments(s).values()]
@@ -440,14 +448,18 @@ def _list_row_sends(profile: ServiceProfile, name: str, table: str) -> list[Publ
 
 def _collect_used_columns(flow: DataFlow, write: Write) -> set[str]:
     """A column that `write` only tests can admit a second send, as `write` leaves it unchanged."""
-    nodes = list(flow.iter_nodes(list_guards(flow, write)))
+    return {*get_assignments(write), *_collect_tested_columns(flow, write)}
+
+
+@memoize_by_step
+def _collect_tested_columns(flow: DataFlow, step: Step) -> set[str]:
+    nodes = list(flow.iter_nodes(list_guards(flow, step)))
     members = (node.member for node in nodes if isinstance(node, BindingMember))
-    return {*get_assignments(write), *members, *(n.name for n in nodes if isinstance(n, RowColumn))}
+    return {*members, *(node.name for node in nodes if isinstance(node, RowColumn))}
 
 
 def _tests_columns(flow: DataFlow, send: Publish | Call, columns: Set[str]) -> bool:
-    nodes = flow.iter_nodes(list_guards(flow, send))
-    return any(is_column(node, column) for node in nodes for column in columns)
+    return not columns.isdisjoint(_collect_tested_columns(flow, send))
 
 
 def _needs_row(site: StepInstance, row: Row) -> bool:
@@ -493,6 +505,7 @@ def _are_shared_by_copies(first: StepInstance, second: StepInstance, table: str)
     )
 
 
+@memoize_by_flow
 def _describe_row_tests(flow: DataFlow, table: str) -> dict[int, object]:
     """Return the `where` of each statement on `table`, and the condition of each `if` on one."""
     statements = [step for step in flow.steps if get_step_target(step) == table]

@@ -258,13 +258,16 @@ def _check_insert(
     assert isinstance(insert, Insert)
     row, writes = analysis.create_cell(insert, EXISTENCE), chains.list_writes(contender)
     changes = [each for each in writes if can_overlap(each.cell, cell)]
-    for change, miss in product(changes, writes):
+    misses = [
+        miss
+        for miss in (writes if changes else ())
+        if miss.cell.table == row.table and isinstance(miss.step, Update | Delete)
+        if not miss.step.bookkeeping and can_overlap(miss.cell._replace(column=EXISTENCE), row)
+    ]
+    for change, miss in product(changes, misses):
         flow = change.invocation.analysis.flow
         if (
-            isinstance(miss.step, Update | Delete)
-            and not miss.step.bookkeeping
-            and can_overlap(miss.cell._replace(column=EXISTENCE), row)
-            and flow.can_both_run(change.step, miss.step)
+            flow.can_both_run(change.step, miss.step)
             and _can_follow_miss(change, miss)
             and (is_stored or _changes_decision(invocation, section, change))
             and not _is_read_again(section)

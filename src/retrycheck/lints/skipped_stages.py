@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
+from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work, memoize_by_flow
 from retrycheck.analysis.reachability import collect_reached_steps, decide_condition
 from retrycheck.lints.overtaken_messages import check_early_inputs, iter_transitions
 from retrycheck.model.expressions import Binding, BindingMember, Expression, RowColumn
@@ -70,6 +70,7 @@ def _iter_later_stages(
                     yield peer, source, final
 
 
+@memoize_by_flow
 def _list_effects(flow: DataFlow, table: str, column: str, value: Scalar) -> list[Step]:
     """Return the work and the refusals that an attempt can reach if `column` holds `value`."""
     known: dict[Expression, Scalar] = {}
