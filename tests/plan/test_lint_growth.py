@@ -9,7 +9,7 @@ import pytest
 
 from retrycheck import forks
 from retrycheck.analysis.footprints import Channel
-from retrycheck.lints import queries, sibling_payments
+from retrycheck.lints import queries, sibling_payments, successors
 from retrycheck.model.loader import ModelLoader
 from retrycheck.planner import forked_queries
 from retrycheck.planner.planner import Planner
@@ -72,6 +72,25 @@ def test_work_grows_in_proportion_to_the_model(work_counts, shape):
     assert 2 * cold < large_cold < 3.6 * cold
     # An edit can rebuild the summaries of its topics, but repeats no query of another subscriber.
     assert 0 < large_edit < edit + 25 * (SIZES[1] - SIZES[0])
+
+
+def test_successors_without_timer_or_poller_grow_with_the_pairs_of_operations(monkeypatch):
+    monkeypatch.setattr(forked_queries, "MIN_FORKED_SECONDS", math.inf)
+    create_successor, calls, call_counts = successors.create_successor, [], []
+    monkeypatch.setattr(
+        successors, "create_successor", lambda *a: calls.append(None) or create_successor(*a)
+    )
+    for size in (6, 12):
+        claim = growing_models.INCREMENT | {"where": f"row.total < {size}", "as": "is_claimed"}
+        send = {"if": "is_claimed", "then": [growing_models.build_publish("left", amount=1)]}
+        operations = {
+            f"send_{i}": growing_models.build_handler("", claim, send) for i in range(size)
+        }
+        document = growing_models.build_model(("left",), {"source": operations})
+        calls.clear()
+        Planner("").plan_run(load_document(json.loads(json.dumps(document))).model, RunOptions())
+        call_counts.append(len(calls))
+    assert 3 * call_counts[0] < call_counts[1] < 5 * call_counts[0]
 
 
 def test_sends_with_derived_identities_need_only_the_routes_of_their_keys():

@@ -207,7 +207,11 @@ class _Resends:
         start, timed = write.list_path()[0], search.timed_names
         sends = list_sends(start.attempt, get_step_target(write.step))
         firsts = [send for send in sends if send.attempt.flow.can_both_run(start.step, send.step)]
+        has_poller = functools.cache(lambda: any(map(self._is_poller, search.names)))
         for successor in iter_successors(write, search.names, timed) if firsts else ():
+            # Successors come in order of length, and `_can_resend` needs a poller in a longer one.
+            if len(successor.attempts) > 1 and not (timed or has_poller()):
+                break
             if successor.is_timed or (attempt.source is None and self._can_resend(successor)):
                 repeats = self._iter_successor_repeats(write, firsts, successor, timed)
                 hazards = guard_fan_out(repeats, search.name, "shares_job_key")
@@ -252,6 +256,10 @@ class _Resends:
                 ):
                     found.append(caller)
         return found
+
+    def _is_poller(self, name: str) -> bool:
+        service = self._relations.profiles[get_service_name(name)].service
+        return service.operations[name].poll is not None
 
     def _can_resend(self, successor: Successor) -> bool:
         """Without `expired()`, a resend follows at once or by a poller."""
